@@ -58,10 +58,16 @@ all settle today after a stall of two minutes. They keep the lock of format 4, u
 campaign. A receiver without the ledger could have waited in silence. It refuses with its own code, which costs one round trip and not 8 s.
 
 **The default timeout** is the last hop's expiry, so that every payment that an expiry would have let settle is still retried. It runs on the node's own
-clock, because a backward step of the wall clock would prolong the retries. Only an explicit timeout also counts the node's downtime.
+clock, because a backward step of the wall clock would prolong the retries. Only an explicit timeout also counts the node's downtime. Counted from the request, it
+ended during a ledger outage of 15 s at 25 ms ticks, and left no retry. It now starts at the first miss.
+
+**The attempts must last until the timeout.** At first the sender waited only when no route was left. A restart of 10 s then failed a payment after 8.1 s if the receiver's
+only hub had eight neighbors, and on a single route the eight attempts ended after 103 s, whatever the timeout. Not counting those attempts would have broken
+`max_attempt_count`, so the last ones are spread over the remaining time. A `fee_limit_msat` of exactly one attempt's fees also failed, and now gives no deadline.
 
 **Slow routes.** The deadline grows with the first channel's least round trip, and with the queueing delay that recent fulfills have reported. The age of
-an unacknowledged add was rejected as a signal: a paused peer would lengthen exactly the deadlines that matter.
+an unacknowledged add was rejected as a signal: a paused peer would lengthen exactly the deadlines that matter. A reported delay is unauthenticated, and one of 60 s once
+stretched a `timeout_seconds` of 5 to 120 s. It now stays within an explicit timeout. Without one it can still remove the deadlines of that first channel for about 10 s.
 
 **The claim window** first only bounded the reveal, and the claim still waited for the margin. With a window of 20 s, a disconnection shorter than that then lost the
 payment to a peer that withheld its settle. So did a round trip of 2.5 s to the ledger, every time. The receiver now registers when its window starts, and the window includes
@@ -92,4 +98,6 @@ The final code's million is in [testing](../docs/testing.md#result). Its five fa
   An exact tick phase in the heartbeat would save one tick of the margin.
 - A payment that its receiver has registered settles for the sender only at the deadline, two ticks after the registration.
 - A sender can avoid a deadline with its own expiry, and can withhold a settle, so admission and upfront fees still count the expiry.
+- An unrevealed hold counts towards the receiver's limit for its peer. While it exceeds that, the peer's payments with `timeout_seconds` fail as `deadline_refused`.
+- A retry needs an unexpired invoice, which an accepted HTLC did not.
 - A hold that waits for its application has no deadline, so a forwarder that dies before it still costs minutes.

@@ -68,9 +68,14 @@ fn restarted_sender_retries_only_after_the_first_htlc_is_removed() {
     let (mut world, _) = accept_attempt(0);
     world.inject_fault(A, Kill, 0);
     world.run_for(100);
+    let first_lock = get_lock(&world, A, AB).hash;
+    let has_first_htlc =
+        |world: &World| get_channel(world, C, BC).incoming.proof.htlcs.iter().any(|htlc| htlc.lock.hash == first_lock);
+    assert!(has_first_htlc(&world));
     miss_deadline(&mut world);
     assert_eq!(wait_for_result(&mut world).status, PaymentStatus::Settled);
-    assert_eq!(get_channel(&world, C, BC).incoming.proof.htlcs, []);
+    // The retry may use the same channel.
+    assert!(!has_first_htlc(&world));
     assert_paid_once(&mut world);
 }
 

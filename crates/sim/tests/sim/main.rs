@@ -8,6 +8,7 @@ mod claim_windows;
 mod clocks;
 mod data_loss;
 mod data_loss_claims;
+mod deadline_limits;
 mod deadline_retries;
 mod deadlines;
 mod decoders;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::Rng;
 use sablewire_proto::{
-    Scid,
+    Msat, Scid,
     lock::{ClaimDeadline, LockKind, PaymentId},
     onion::{Failure, FailureCode},
     wire::RouteQueue,
@@ -33,10 +33,15 @@ const QUEUE_HALF_LIFE_MS: u64 = 4000;
 const BASE_BACKOFF_MS: u64 = 500;
 /// Bounds the doublings of a deadline and of a backoff.
 const MAX_DOUBLING_COUNT: u32 = 6;
+/// By default a payment gets one more attempt for each such period of its `timeout_seconds`.
+pub(super) const MAX_BACKOFF_SECONDS: u32 = ((BASE_BACKOFF_MS << MAX_DOUBLING_COUNT) / 1000) as u32;
+/// After a miss, each of this many last attempts waits for an unavailable peer, even if other routes to that peer are left.
+const PACED_ATTEMPT_COUNT: u32 = 4;
 
 /// What the invoice and the request say about deadlines. A payment of storage formats 1 to 4 has the default.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct DeadlineTerms {
+    /// Without `timeout_seconds`, the first missed deadline replaces it.
     pub requested_at: NodeTime,
     /// `None` if the invoice allows no deadline.
     pub min_claim_window_ms: Option<u32>,
@@ -120,13 +125,28 @@ impl ActivePayment {
             && self.measure_remaining_ms(context) == 0
     }
 
+    /// Returns whether `fee_budget` and the first hop's balance cover `route` and the upfront fees of all later attempts.
+    pub(super) fn can_afford_retries(
+        &self,
+        links: &LinkTable,
+        route: &PricedRoute,
+        attempt_count: u32,
+        fee_budget: Msat,
+    ) -> bool {
+        let upfront_fees =
+            Msat(route.upfront_fee.0.saturating_mul(self.count_remaining_attempts(attempt_count).into()));
+        let total = route.amount.saturating_add(upfront_fees);
+        total.saturating_sub(self.invoice.amount_msat) <= fee_budget
+            && links.find(route.hops[0].scid).is_none_or(|link| total <= link.compute_balance_after_removals())
+    }
+
     /// Returns the claim deadline for an attempt on `route`, which takes `route_ms`, or for its reservation if `is_reservation`.
     pub(super) fn choose_deadline(
         &self,
         context: &Context,
         route: &PricedRoute,
         route_ms: u64,
-        attempt_count: u32,
+        can_retry: bool,
         is_reservation: bool,
     ) -> Option<ClaimDeadline> {
         let DeadlineTerms { min_claim_window_ms, timeout_seconds, .. } = self.deadline_terms;
@@ -136,9 +156,7 @@ impl ActivePayment {
             LockKind::Plain => return None,
         };
         // Without a timeout, a deadline must not fail a payment that the expiry would have let settle.
-        let is_risky = self.has_used_attempts(attempt_count + 1)
-            || self.deadline_history.is_refused
-            || context.ticks.is_disconnected();
+        let is_risky = !can_retry || self.deadline_history.is_refused || context.ticks.is_disconnected();
         if self.terms.expiry.get_final_expiry().is_some() || (is_risky && timeout_seconds.is_none()) {
             return None;
         }
@@ -148,9 +166,11 @@ impl ActivePayment {
             start.saturating_add(window_ms.saturating_add(receiver_ms).div_ceil(context.ticks.tick_ms))
         };
         let doubled_ms = base_ms.saturating_mul(1 << self.deadline_history.missed_count.min(MAX_DOUBLING_COUNT));
-        let window_ms = doubled_ms.min(self.measure_remaining_ms(context)).max(base_ms);
+        // Any node on an earlier route can inflate `route_ms`, so that must not override `timeout_seconds`.
+        let min_ms = if timeout_seconds.is_some() { context.config.claim_deadline_ms } else { base_ms };
+        let window_ms = doubled_ms.min(self.measure_remaining_ms(context)).max(min_ms);
         let final_expiry = route.compute_final_expiry();
-        ClaimDeadline::new(to_tick(window_ms).min(final_expiry)).filter(|_| to_tick(base_ms) < final_expiry)
+        ClaimDeadline::new(to_tick(window_ms).min(final_expiry)).filter(|_| to_tick(min_ms) < final_expiry)
     }
 
     /// Replaces `step`, which would follow the `failure` of `attempt` if there were no deadlines.
@@ -167,6 +187,10 @@ impl ActivePayment {
         match (failure.code, step) {
             (Some(code @ (Expired | ExpiredUnacknowledged | DeadlineTooSoon)), step) if has_deadline => {
                 self.deadline_history.missed_count += 1;
+                // The default timeout starts now, because a ledger outage can have delayed this failure beyond it.
+                if self.deadline_history.missed_count == 1 && self.deadline_terms.timeout_seconds.is_none() {
+                    self.deadline_terms.requested_at = context.now();
+                }
                 // The receiver has not answered, and may be restarting.
                 let (last_scid, _) = attempt.hops[attempt.hops.len() - 1];
                 if matches!(step, Step::Fail(_)) { self.exclude_channel(last_scid, code.as_str()) } else { step }
@@ -183,14 +207,20 @@ impl ActivePayment {
                 self.deadline_history.is_refused = false;
                 self.back_off(context, attempt_count).unwrap_or(step)
             }
+            (Some(PeerUnavailable), step) if self.count_remaining_attempts(attempt_count) <= PACED_ATTEMPT_COUNT => {
+                self.back_off(context, attempt_count).unwrap_or(step)
+            }
             (_, step) => step,
         }
     }
 
     /// Lets a payment that has missed a deadline, or had one refused, try all routes again later.
     pub(super) fn back_off(&mut self, context: &Context, attempt_count: u32) -> Option<Step> {
-        let delay_ms = BASE_BACKOFF_MS << attempt_count.min(MAX_DOUBLING_COUNT);
         let remaining_ms = self.measure_remaining_ms(context);
+        // The last attempt starts just before the timeout, and each earlier one after a quarter of the next one's wait.
+        let later_count = self.count_remaining_attempts(attempt_count).saturating_sub(1);
+        let paced_ms = remaining_ms.saturating_sub(BASE_BACKOFF_MS).unbounded_shr(2 * later_count);
+        let delay_ms = paced_ms.max(BASE_BACKOFF_MS << attempt_count.min(MAX_DOUBLING_COUNT));
         let DeadlineHistory { missed_count, is_refused } = self.deadline_history;
         let may_wait = missed_count > 0 || (is_refused && self.deadline_terms.timeout_seconds.is_some());
         (may_wait && remaining_ms > 0).then(|| {

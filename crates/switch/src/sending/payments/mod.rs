@@ -252,8 +252,10 @@ impl OutboundPayments {
                     Err(Step::Fail(FailureCode::InsufficientBalance.as_str()))
                 }
                 reservation => {
-                    let deadline =
-                        active.choose_deadline(context, &route, route_ms, attempt_count, reservation.is_some());
+                    let fee_budget = active.terms.fee_limit.saturating_sub(upfront_fee);
+                    let can_retry = !active.has_used_attempts(attempt_count + 1)
+                        && active.can_afford_retries(links, &route, attempt_count, fee_budget);
+                    let deadline = active.choose_deadline(context, &route, route_ms, can_retry, reservation.is_some());
                     Ok(active.plan_onion(context, route, reservation, deadline.zip(Some(payment_id))))
                 }
             }

@@ -11,7 +11,10 @@ use sablewire_proto::{
     onion::HopSecret,
 };
 
-use super::deadline::{DeadlineHistory, DeadlineTerms};
+use super::{
+    attempt::MAX_ATTEMPT_COUNT,
+    deadline::{DeadlineHistory, DeadlineTerms, MAX_BACKOFF_SECONDS},
+};
 use crate::{
     accounting::{HistoryEntry, ResultClass},
     runtime::NodeTime,
@@ -155,7 +158,10 @@ impl ActivePayment {
             is_endorsed: options.endorsed.unwrap_or(is_prompt),
             expiry: options.expiry_tick.map_or(ExpiryTerms::Default, ExpiryTerms::Final),
             route: options.route,
-            max_attempt_count: options.max_attempt_count.unwrap_or(DEFAULT_ATTEMPT_COUNT),
+            max_attempt_count: options.max_attempt_count.unwrap_or(
+                (DEFAULT_ATTEMPT_COUNT + options.timeout_seconds.unwrap_or(0) / MAX_BACKOFF_SECONDS)
+                    .min(MAX_ATTEMPT_COUNT),
+            ),
             headroom: options.headroom.unwrap_or(Headroom::UNLIMITED),
         };
         let mut payment = Self {
@@ -193,7 +199,11 @@ impl ActivePayment {
     }
 
     pub fn has_used_attempts(&self, attempt_count: u32) -> bool {
-        attempt_count >= if self.terms.route.is_some() { 1 } else { self.terms.max_attempt_count }
+        self.count_remaining_attempts(attempt_count) == 0
+    }
+
+    pub fn count_remaining_attempts(&self, attempt_count: u32) -> u32 {
+        if self.terms.route.is_some() { 1 } else { self.terms.max_attempt_count }.saturating_sub(attempt_count)
     }
 
     /// A given route is always attempted, and the latency of a held payment says nothing about load.
