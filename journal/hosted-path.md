@@ -16,6 +16,17 @@ thread, and [trunks](trunks.md) would have made that true of all its peers.
 Signing forks and joins, because a record's messages follow it in the same cycle. Encryption stays on the driver: it is 0.7% of a profile, and keeps
 a stream's nonces and credit on one thread. The messages of one cycle to one peer now share a frame.
 
+`benchmark hub --hub-cores 0-5 --peer-cores 8-31 --warmup-ms 1000 --duration-ms 2500 --in-flight 128` on a 32-core EPYC machine, three runs at `9cd737f7`:
+
+| hub | forwards per second | cores busy |
+| --- | --- | --- |
+| `--host-daemon`, with `worker_threads=0` for the earlier design | 12,484, 17,228, 13,975. Two runs shed payments | 0.9 |
+| `--host-daemon` | 29,973, 31,908, 31,403 | 1.8 to 1.9 |
+| TCP and its own log | 61,903, 64,575, 59,408 | 3.9 to 4.0 |
+
+The hosted hub now waits for something other than its cores. The likely cause, not tested: one ring of input, about 900 adds, gives over 3 MiB of records and messages,
+but the ring to the daemon holds 1 MiB. The driver then waits for several cycles of the daemon, and the workers idle. Try a larger ring in that direction alone.
+
 ## The daemon
 
 `perf record` of `generate mission --nodes 250` on four shared cores, at 525 µs for each hop. The daemon had 8.4% of the samples. Most were in the kernel: waking nodes, about

@@ -37,6 +37,16 @@ so a `Fence` follows such messages.
 
 Three more runs, with [deferred settles](hosted-path.md), cost 583, 643 and 595 µs on one host, and 727, 736 and 731 on eight.
 
+At `b510e7bc`, with seed 73 and batched invoices, one and eight hosts alternated on a quiet machine. The one-host runs are of its parent, which differs only in the journal.
+
+| hosts | CPU per hop, µs | TCP segments for each hop under attack | wake-ups | p99, ms |
+| --- | --- | --- | --- | --- |
+| 1 | 577, 595, 578 | 1.28, 1.29, 1.29 | 3.4 to 3.5 | 126, 131, 119 |
+| 8 | 662, 664, 662 | 2.07, 2.11, 2.05 | 4.6 to 4.7 | 183, 276, 188 |
+
+Eight hosts cost 1.15, 1.12 and 1.15 times what one does. That includes eight launchers, daemons and relays. Each launcher also takes the whole machine for its
+own, so 130 nodes got workers, against one. These shares were not measured apart.
+
 One daemon with 1,000 mock hosts and 13,000 streams opened all of them in 10.2 s, which is the dial rate. Idle, it then used 13% of a core,
 1,026 descriptors and 10 MB.
 
@@ -52,7 +62,7 @@ The fuzz target `host_trunk` ran 3.2 million inputs in four minutes without a fa
 ## Wrong guesses
 
 - That the trunks sent the extra TCP segments of the first eight-host runs, 2 to 3.7 for each hop. Counted by socket, a trunk sends at most one for each
-  cycle. The launchers then asked each other for every invoice separately.
+  cycle, and the excess fell to 0.8 once the launchers batched their invoices and the count left out the start.
 - That a handshake semaphore, as the ledger has, would protect the heartbeats. A handshake does not yield while it computes, so on one thread
   the permit is always free. Inbound handshakes have a rate instead.
 
