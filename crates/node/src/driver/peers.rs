@@ -43,6 +43,9 @@ struct Peer {
     /// Of the last adopted connection, if the peer assigns it.
     generation: Option<Generation>,
     dial_state: DialState,
+    /// Of the latest dial.
+    dial_address: Option<String>,
+    dial_task: Option<AbortHandle>,
     redial_count: usize,
     /// The switch needs the connection. Otherwise only the peer dials.
     is_needed: bool,
@@ -133,7 +136,24 @@ impl Driver {
                 .entry(node_id)
                 .or_insert(Peer { disconnected_at: self.now, ..Peer::default() })
                 .is_needed = is_needed;
+            self.restart_outdated_dial(node_id);
             self.peers.schedule_dial(node_id, self.now, false);
+        }
+    }
+
+    /// A peer's new address waits neither for the timeout of a dial to its old one, nor for the backoff after that.
+    fn restart_outdated_dial(&mut self, node_id: NodeId) {
+        let peer = self.peers.peers.get_mut(&node_id).expect("the caller has added the peer");
+        let has_moved =
+            |address: &mut String| self.switch.find_node(&node_id).is_some_and(|node| node.address != *address);
+        if peer.dial_state != DialState::Idle && peer.dial_address.take_if(has_moved).is_some() {
+            peer.redial_count = 0;
+            if let Some(task) = peer.dial_task.take() {
+                task.abort();
+                peer.dial_state = DialState::Idle;
+            }
+            self.peers.cancel_scheduled_dial(node_id);
+            self.peers.schedule_replacement_dial(node_id, self.now);
         }
     }
 
@@ -161,7 +181,9 @@ impl Driver {
             if let Some(node) = self.switch.find_node(&node_id).filter(|_| !self.network.is_isolated()) {
                 peer.dial_state = DialState::Running;
                 let is_urgent = peer.is_dial_urgent(self.now);
-                self.network.workers.spawn(Arc::clone(&self.network).dial_peer(node_id, node.address, is_urgent));
+                let dial = Arc::clone(&self.network).dial_peer(node_id, node.address.clone(), is_urgent);
+                peer.dial_address = Some(node.address);
+                peer.dial_task = Some(self.network.workers.spawn(dial).abort_handle());
             }
         }
     }
@@ -169,6 +191,8 @@ impl Driver {
     pub(super) fn end_dial(&mut self, node_id: NodeId, is_unreachable: bool) {
         if let Some(peer) = self.peers.peers.get_mut(&node_id).filter(|peer| peer.dial_state == DialState::Running) {
             peer.dial_state = DialState::Idle;
+            // A handle would keep the memory of the finished task.
+            peer.dial_task = None;
             if is_unreachable && peer.is_dial_urgent(self.now) {
                 peer.redial_count = 1;
             }

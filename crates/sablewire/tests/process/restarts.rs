@@ -1,6 +1,10 @@
 //! A restart with current data is not treated as a data loss, even if a peer never returns.
 
-use std::fs;
+use std::{
+    fs,
+    net::TcpListener,
+    time::{Duration, Instant},
+};
 
 use serde_json::json;
 
@@ -124,4 +128,28 @@ fn pending_payment_makes_a_new_attempt_after_sigkill() {
 #[test]
 fn pending_payment_waits_for_a_peer_that_is_still_reconnecting() {
     assert_pending_payment_is_retried(Node::kill_process, true);
+}
+
+/// As when the standbys of two neighbours replace their paused primaries at once. Here only `node` can dial.
+#[test]
+fn dial_to_a_silent_address_ends_when_the_peer_announces_another() {
+    const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+    let (testbed, mut nodes) = Testbed::create(["node", "peer"]);
+    let mut address = nodes[1].config.listen_address;
+    let unused_listener = TcpListener::bind((address.ip(), 0)).unwrap();
+    nodes[0].set_config_value("announced_address", unused_listener.local_addr().unwrap().to_string());
+    testbed.start_nodes(&mut nodes);
+    let [node, mut peer] = nodes;
+    let scid = node.open_balanced_channel(&peer);
+
+    node.pause_process();
+    peer.stop_process();
+    let (old_listener, start_time) = (TcpListener::bind(address).unwrap(), Instant::now());
+    node.resume_process();
+    let _silent_socket = old_listener.accept().unwrap();
+    address.set_port(address.port() + 1000);
+    ["listen_address", "announced_address"].into_iter().for_each(|key| peer.set_config_value(key, address.to_string()));
+    peer.restart();
+    wait_until("the channel is active", || node.get_channel(scid)["is_active"] == true);
+    assert!(start_time.elapsed() < HANDSHAKE_TIMEOUT, "the dial has lasted until its timeout");
 }
