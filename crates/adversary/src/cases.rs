@@ -117,6 +117,15 @@ pub fn list_cases() -> Vec<Case> {
     let cap_jam =
         Strategy { sink_count: 40, is_liquidity_jam: true, jams_per_second: 100, jam_count: 600, ..LASTING_JAM };
     let many_pairs = Strategy { placement: Placement::AlongRoutes, source_count: 20, sink_count: 20, ..one_pair };
+    // Each jam settles just within the default resolution period. In that time, 1.3 times the target's slots arrive.
+    let settling_pairs = Strategy {
+        is_staged: true,
+        outcome: Outcome::Settle,
+        hold_ms: 950,
+        jams_per_second: 660,
+        jam_count: u64::MAX,
+        ..many_pairs
+    };
     let uneven_fees = Workload { has_uneven_fees: true, mean_hold_ms: 200, ..unchanged };
     let make_infrequent = |workload| Workload { has_infrequent_customers: true, ..workload };
     let infrequent = make_infrequent(unchanged);
@@ -163,6 +172,7 @@ pub fn list_cases() -> Vec<Case> {
         ("infrequent-resets", &PREPAID[..1], Strategy { tactic: Tactic::ResetStalls, ..one_pair }, infrequent),
         ("infrequent-30-slots", FREE, routine_jam, make_infrequent(limit_slots(30, 200))),
         ("infrequent-slots", &ALL[..2], many_pairs, infrequent),
+        ("infrequent-settling-jam", &ALL[..2], settling_pairs, infrequent),
         ("infrequent-liquidity", &ALL[..2], Strategy { is_liquidity_jam: true, ..many_pairs }, infrequent),
         (
             "infrequent-base-fees",
