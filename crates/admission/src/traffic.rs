@@ -24,8 +24,8 @@ const INITIAL_PAYMENT_COUNT: f64 = 8.0;
 /// NaN, which Borsh never writes.
 const DEMAND_TAG: u64 = u64::MAX;
 
-/// Means over the payments that an outgoing peer has settled. An unusually slow payment hardly counts in them,
-/// so jams that settle do not become the norm.
+/// Means over the payments that an outgoing peer has settled. An unusually slow payment has a low weight in them,
+/// but hundreds of those each second still become the norm (K346).
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize)]
 pub(crate) struct Traffic {
     payment_count: f64,

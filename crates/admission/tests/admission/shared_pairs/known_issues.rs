@@ -111,3 +111,29 @@ fn tiny_receipts_do_not_raise_the_collateral_of_forwards() {
     (0..10 * CUSTOMER_PAYMENT_COUNT).for_each(|_| network.forwarders[0].record_receipt(&receipt));
     assert_eq!(network.add_htlc(network.get_customer_route(), &request).err(), None, "K342: the customer is refused");
 }
+
+/// Returns how many priced HTLCs a prepaid receiver holds at once after it has held each for `HOLD_MS`, for 20 s.
+fn count_renewed_htlcs(is_fulfilled: bool) -> usize {
+    const HOLD_MS: u64 = 950;
+    let (mut network, request) = (Network::new(2), Request { amount_msat: 10_000, ..forge_request(3, -8) });
+    let route = Route { receiver_id: 200, ..network.get_customer_route() };
+    network.settle_payments(route, 20);
+    let mut pending_htlcs = std::collections::VecDeque::<(u64, Htlc)>::new();
+    for now_ms in (1000..21_000).step_by(25) {
+        network.now_ms = now_ms;
+        while pending_htlcs.front().is_some_and(|(added_at_ms, _)| added_at_ms + HOLD_MS <= now_ms) {
+            let (_, htlc) = pending_htlcs.pop_front().unwrap();
+            network.resolve_htlc(&htlc, HOLD_MS, is_fulfilled);
+        }
+        pending_htlcs.extend(network.add_htlc(route, &request).map(|htlc| (now_ms, htlc)));
+    }
+    pending_htlcs.len()
+}
+
+#[test]
+#[should_panic(expected = "K346:")]
+fn receiver_that_fulfills_slowly_holds_no_more_than_twice_as_much_as_one_that_fails() {
+    let [failing_count, fulfilling_count] = [false, true].map(count_renewed_htlcs);
+    assert!(failing_count > 0);
+    assert!(fulfilling_count <= 2 * failing_count, "K346: {fulfilling_count} HTLCs against {failing_count}");
+}
