@@ -43,6 +43,6 @@ One run each, on 8 cores of an otherwise idle 32-core machine, for 5 s. **The se
 | `busy-receiver`, 20,000 a second offered; the launcher gives it workers and a host daemon | 19,781 | 100% | 112 ms |
 | without the daemon, and with `worker_threads=0`, which is the default for its 10 channels | 8,776 | 50% | 403 ms |
 
-On another machine of the same type, beside other work, the third row's first command gave 10,632, and an earlier commit gave 17,219 for the last row. A hop took about half
-the CPU time there. We have not found the cause. On that machine the sender's failures were all `channel_congested`: two channels have 966 slots, which at 15,000 payments
+That machine [lacks AVX-512 IFMA](lean-path.md#the-result), judging by its unit costs. On one that has it, beside other work, the third row's first command gave 10,632, and an earlier commit gave 17,219 for the last row. A hop took about half
+the CPU time there. The sender's failures were all `channel_congested`: two channels have 966 slots, which at 15,000 payments
 a second allow 64 ms for five hops and the settle. A receiver still gets no workers by its load.

@@ -74,19 +74,24 @@ Three alternating full runs of `c55bb2d` and of `65506900` with LTO, on seeds 91
 | 2,500, p99 | 5,154, 251, 207 ms | 625, 188, 201 ms |
 | 2,500, CPU per hop | 555, 565, 550 µs | 538, 519, 519 µs |
 
-**The paired gains add up to about 130 µs, and the full runs show 17 to 46.** We do not know why. The second commit also has the sampled tracer, the relays and
-further counters, of which the first had cost 18 µs in a paired run. The daemon shortens its interval as the cores get freer, which turns saved time into more wake-ups.
-And a paired run cannot see what one network does to the other, such as a lower clock under AVX-512, or pressure on the shared cache and memory. The next step is to
-time each change alone in full runs, the vector code first.
+**The paired gains add up to about 130 µs, and the full runs show 17 to 46.** We had assumed that all the machines that report "AMD EPYC" are alike. But a later
+full run with the portable backend forced had the same unit costs as one without: 69 µs for an onion layer and 47 for a proof, where the paired runs' machine takes 24 and 16.
+So that machine lacks AVX-512 IFMA, and the vector code never ran on it. We infer this from the costs and did not read its flags. The other full runs were probably on the same type.
+**The vector code has therefore not been timed at full size on one machine.** The second commit also has the sampled tracer and the relays, which with other additions had cost 18 µs in a paired run.
+
+On such processors public keys take about 130 µs of a hop. A split key for verification, which saved 9 µs of 45 with AVX2 on a Xeon, and AVX2 ladders for a route's keys are the next steps there.
 
 One run each at 3,000, 3,250 and 3,500 nodes, of which the middle one has this profile under attack:
 
 | limit | measured | cores | p50 | slowest 1% |
 | --- | --- | --- | --- | --- |
-| About 42 µs of public-key operations for each hop | 476 µs | 75% computing, 15% kernel, 1% disk, 9% idle; 14 threads wait for each core | 206 ms, of which 134 wait for a node to run | 1,089 ms wait for a node to run, and 6 for the load generator |
+| About 130 µs of public-key operations for each hop | 476 µs | 75% computing, 15% kernel, 1% disk, 9% idle; 14 threads wait for each core | 206 ms, of which 134 wait for a node to run | 1,089 ms wait for a node to run, and 6 for the load generator |
 
 The queue has moved from the load generator into the nodes, and payments now fail instead of waiting there: 95%, 95% and 87% settled. With the old load generator,
-3,000 nodes settled 99.9% with a p99 of 5.8 s. We did not read the failures' reasons, or test whether a hub starves on its four cores.
+3,000 nodes settled 99.9% with a p99 of 5.8 s. In three later runs of 3,000 nodes without LTO, nearly all such failures were `node_overloaded`.
+
+Those runs leave the core subsets in doubt. With 4, 8 and all cores for each node, 8%, 9% and 13% of the cores were idle, but 90.3%, 90.6% and 94.7% of the payments settled, at 538, 532 and
+512 µs for each hop. The last had the least stolen time. The cores may be hyperthreads, whose idle time is not all lost. Repeat this comparison, and remove the subsets if it holds.
 
 ## Not built
 

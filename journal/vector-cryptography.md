@@ -27,7 +27,7 @@ Two networks of 150 nodes at the same time on the same four cores took 561 and 4
 | The same code for signing. It is no faster warm, but shares its code and one small table with verification | above | yes |
 | Multiplying by 19 with shifts and additions | LLVM turns them into two 32-bit multiplications. 30 µs for eight ladders and 10 for a verification; `vpmullq` gives 25 and 7 | no |
 | `crypto-bigint`'s inversion by binary GCD | 5.8 µs, against about 3 for Fermat's in the vector unit | no |
-| `-C target-feature=+prefer-256-bit`, and a split key for `curve25519-dalek` | On a Xeon they took a verification from 38 to 20 µs. Not tried here, because only a key's first three signatures still reach that code | no |
+| `-C target-feature=+prefer-256-bit`, and a split key for `curve25519-dalek` | On a Xeon they took a verification from 38 to 20 µs. Not tried here, because with IFMA only a key's first three signatures still reach that code. The split key would help processors without it | no |
 | A table of 30 KiB for each onion key | On a Xeon it took a sender's layer from 34 to 24 µs, with 150 MB of shared memory. Not tried here | no |
 
 ## Why the project has its own arithmetic
