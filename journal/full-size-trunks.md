@@ -25,7 +25,7 @@ The machines differ between the columns, so no column shows one change's gain by
 | ticks per second, of 40 | 36.7 | 40.0 | 40.0 | 40.0 |
 | typical payment: computing; disk; network; waiting, ms | 4; 11; 42; 52 | 5; 7; 24; 46 | 6; 14; 51; 70 | 7; 13; 44; 87 |
 | slowest 1%, the same | 17; 42; 327; 331 | 8; 29; 79; 135 | 30; 66; 174; 838 | 119; 40; 85; 1,249 |
-| payments that failed as `node_overloaded` | 750 | not recorded | 2,792 | 23,436 |
+| payments that failed as `node_overloaded` | 750 | none reported | 2,792 | 23,436 |
 
 Stolen CPU time of each machine, in percent:
 
@@ -36,12 +36,19 @@ Stolen CPU time of each machine, in percent:
 | 12, `6d193b02` | 6, 1, 10, 9, 12, 29, **36**, 24, 21, 15, 24, 10 |
 
 The marked machines were last, and their payments mostly waited for a node to run. The one of the last run also sent 15% of the rows, and had 96% of the slowest 1%.
-Eight machines were not run: at 486 µs the mission needs 58 of their 64 cores before any stolen time. Two more runs of `6d193b02` are lost, because one host's records were.
+Eight machines were not run: at 486 µs the mission needs 58 of their 64 cores before any stolen time. Two more runs of `6d193b02` could not be merged, because one host's records were not copied before its machine was released.
 
 ## One machine
 
 [docs/performance.md](../docs/performance.md) has the figures of an idle machine, where a hop fell from 420 to 457 µs to 337 to 359. With 4,000 nodes the attack phase had 59%
-computing, 18% kernel, 3% disk and 20% idle time. The same binary on a shared machine with IFMA, in single runs:
+computing, 18% kernel, 3% disk and 20% idle time. A hop took 2.7 wake-ups and 4,018 written bytes, and its cryptography alone needs 40 µs with warm caches.
+
+| 4,000 nodes, ms | sender's queue | computing | disk | waiting for a write to start | waiting for a node to run | total |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| typical payment | 2 | 5 | 8 | 18 | 54 | 87 |
+| slowest 1% | 4 | 8 | 28 | 44 | 126 | 211 |
+
+The same binary on a shared machine with IFMA, in single runs:
 
 | nodes; binary | stolen | success under attack | p99 | CPU per hop |
 | --- | ---: | ---: | ---: | ---: |
@@ -53,7 +60,7 @@ computing, 18% kernel, 3% disk and 20% idle time. The same binary on a shared ma
 Past its capacity the new code therefore fails payments that the release delayed, and settled fewer in that one comparison: 10,238 and 11,077 a second against 11,589. The cause is not known.
 The launcher's subsets of cores are [one suspect](lean-path.md).
 
-`benchmark startup --nodes 20000` failed on that machine: a hub had no ledger session and 193 of its 356 channels when the launcher gave up.
+`benchmark startup --nodes 20000` failed on that machine: when the launcher gave up, a hub was not synced, and 193 of its 356 channels were active.
 
 ## What stands in the way
 
