@@ -51,8 +51,8 @@ pub struct NodeConfig {
     /// A graph file that the nodes of one machine share through a memory map, and that a relay keeps current. Without
     /// it the node stores its own.
     pub graph_file: Option<PathBuf>,
-    /// The threads for connections, cryptography and the API. With 0, one thread runs the whole node. The default
-    /// follows the channel count at startup.
+    /// The threads for connections, cryptography and the API. With 0, one thread runs the whole node. By default
+    /// they start and exit with the load.
     pub worker_threads: Option<usize>,
     /// A busy node handles its input at most once in this interval, which saves CPU time and writes. It is 0 by default
     /// because it adds up to twice the interval to each payment. Set it where many nodes share a machine

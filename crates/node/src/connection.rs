@@ -31,7 +31,6 @@ use sablewire_transport::{
 };
 use tokio::{
     net::TcpStream,
-    runtime,
     sync::{Semaphore, mpsc},
     time::{self, Instant},
 };
@@ -41,6 +40,7 @@ use crate::{
     input::{Candidate, Generation, Input},
     limits::{MAX_QUEUED_READ_COUNT, MIN_INPUT_BUDGET_BYTES},
     outbox::Outbox,
+    workers::Workers,
 };
 
 /// The grant, the route, and the fields that a later release appends.
@@ -67,9 +67,7 @@ pub struct Network {
     pub inputs: mpsc::Sender<Input>,
     /// The bytes of peer messages that are being verified or await the driver. It bounds the duration of a cycle.
     pub input_budget: Arc<Semaphore>,
-    pub workers: runtime::Handle,
-    /// 0 if `workers` is the driver's own runtime.
-    pub worker_count: usize,
+    pub workers: Arc<Workers>,
     pub link_delay: Duration,
     pub link_time_per_byte: Option<Duration>,
     pub is_isolated: AtomicBool,
@@ -265,8 +263,7 @@ mod tests {
             access: Mutex::default(),
             inputs,
             input_budget,
-            workers: runtime::Handle::current(),
-            worker_count: 0,
+            workers: Arc::default(),
             link_delay: Duration::ZERO,
             link_time_per_byte: None,
             is_isolated: false.into(),

@@ -11,7 +11,7 @@ use anyhow::Context;
 use sablewire_graph::{GraphClient, GraphSources, GraphStorage};
 use sablewire_proto::{
     InstanceId,
-    crypto::{Keyring, Keys, Seed},
+    crypto::{Keys, Seed},
     ledger::DiskClaim,
     redaction::redact_path,
     wire::MAX_MESSAGE_BYTES,
@@ -32,13 +32,14 @@ use tokio::{
 };
 
 use crate::{
-    affinity::{CORE_COUNT, CoreSubset, restore_cores},
+    affinity::{CoreSubset, restore_cores},
     api::Api,
     clock::Clock,
     config::NodeConfig,
     connection::Network,
     driver::{
         DataFiles, DelayQueue, Driver, DriverHandle, HostLog, MAX_ONION_WORKER_COUNT, Pacer, ResumeTime, Storage,
+        WorkerDemand,
     },
     environment::create_environment,
     history::{HistoryWriter, get_history_directory, truncate_history},
@@ -53,11 +54,9 @@ use crate::{
     tls::{ServerIdentity, create_acceptor},
     token_store::{TokenStore, has_all_revocations},
     unused_seed,
+    workers::Workers,
 };
 
-/// By default a node gets one worker thread for each this many channels. See journal/daemon-threads.md.
-const CHANNELS_PER_WORKER: usize = 100;
-const MAX_DEFAULT_WORKER_COUNT: usize = 8;
 /// A driver that yields runs again after this many polls of other tasks. It lets a cycle's API results leave before the next.
 const TASK_POLLS_PER_EVENT_POLL: u32 = 512;
 /// For the history, result and graph files, for onions and for the host names of peers and the ledger. The threads start on demand and exit when idle.
@@ -113,12 +112,13 @@ impl Daemon {
 
         let resume_time = ResumeTime::default();
         let pacer = Pacer::new(Duration::from_millis(config.batch_interval_ms.into()), resume_time.clone());
-        let driver_runtime = build_runtime(
-            runtime::Builder::new_current_thread()
-                .event_interval(TASK_POLLS_PER_EVENT_POLL)
-                .on_thread_start(restore_cores)
-                .on_thread_park(move || resume_time.sleep_until_reached()),
-        )?;
+        let driver_runtime = runtime::Builder::new_current_thread()
+            .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+            .enable_all()
+            .event_interval(TASK_POLLS_PER_EVENT_POLL)
+            .on_thread_start(restore_cores)
+            .on_thread_park(move || resume_time.sleep_until_reached())
+            .build()?;
         let hangups = driver_runtime.block_on(async { signal(SignalKind::hangup()) })?;
         crate::set_hangup_blocked(false);
         let mut terminations = driver_runtime.block_on(async { TerminationSignals::install() })?;
@@ -143,8 +143,6 @@ impl Daemon {
         let ended_instance_id = instance_lock.as_ref().and_then(InstanceLock::get_ended_instance_id).map(InstanceId);
         let environment =
             Environment { ended_instance_id, ..create_environment(&config, keyring.clone(), Arc::clone(&graph)) };
-        // At the first start only the graph file knows the node's channels.
-        let graph_channel_count = environment.graph.count_channels(&keyring.node_id());
         let (mut switch, mut files) =
             run_with_loaded_path(&config.data_directory, || recover_state(&config, environment, clock.read_time()))
                 .with_context(|| format!("cannot load data_directory {}", config.data_directory.display()))?;
@@ -157,15 +155,9 @@ impl Daemon {
         instance_lock.iter_mut().for_each(|lock| lock.set_instance_id(switch.get_instance_id().0));
 
         let info = switch.get_info();
-        let worker_count =
-            config.worker_threads.unwrap_or_else(|| choose_worker_count(info.channel_count.max(graph_channel_count)));
-
-        let worker_runtime = (worker_count > 0)
-            .then(|| build_runtime(runtime::Builder::new_multi_thread().worker_threads(worker_count)))
-            .transpose()?;
-        let workers = worker_runtime.as_ref().unwrap_or(&driver_runtime).handle().clone();
+        let workers = Arc::new(Workers::default());
         let bind = |key: &str, address| {
-            let _guard = workers.enter();
+            let _guard = driver_runtime.enter();
             bind_listener(address).with_context(|| format!("cannot listen on {key} {address}"))
         };
         let peer_listener = bind("listen_address", config.listen_address)?;
@@ -177,21 +169,19 @@ impl Daemon {
         let results = ResultWriter { driver: handle.clone() };
         let replication = Replication::new(Arc::clone(&pair), handle.clone());
         let tls = create_acceptor(reloader.tls.as_ref(), &config.data_directory)?;
-        let api =
-            Arc::new(Api::new(&config, keyring.clone(), Arc::clone(&tokens), tls, handle.clone(), Arc::clone(&pair)));
-        workers.spawn(terminations.stop_on_signal(handle.clone(), Arc::clone(&pair)));
-        workers.spawn(reloader.handle_signals(Arc::clone(&api), handle));
+        let mut api = Api::new(&config, keyring.clone(), Arc::clone(&tokens), tls, handle.clone(), Arc::clone(&pair));
+        api.workers = Arc::clone(&workers);
+        let api = Arc::new(api);
+        driver_runtime.spawn(terminations.stop_on_signal(handle.clone(), Arc::clone(&pair)));
+        driver_runtime.spawn(reloader.handle_signals(Arc::clone(&api), handle));
         let network = Arc::new(Network {
             transport: Transport::new(keyring, config.ledger.network_id, MAX_MESSAGE_BYTES)
                 .set_budget(create_peer_budget(descriptor_limit)),
             codec: switch.codec(),
             access: Default::default(),
             inputs: input_sender,
-            input_budget: Arc::new(Semaphore::new(
-                MIN_INPUT_BUDGET_BYTES + worker_count * INPUT_BUDGET_BYTES_PER_WORKER,
-            )),
-            workers: workers.clone(),
-            worker_count,
+            input_budget: Arc::new(Semaphore::new(MIN_INPUT_BUDGET_BYTES)),
+            workers: Arc::clone(&workers),
             link_delay: Duration::from_millis(config.testing.link_delay_ms.into()),
             link_time_per_byte: config.testing.link_kbit_per_second.map(|rate| Duration::from_millis(8) / rate.get()),
             is_isolated: false.into(),
@@ -208,7 +198,7 @@ impl Daemon {
         let host_log = config.host_directory.clone().map(open_host_log).transpose()?;
         let mut driver = Box::new(Driver::new(
             switch,
-            Storage::new(files, host_log, worker_count > 0, replication)?,
+            Storage::new(files, host_log, replication),
             results,
             clock,
             Arc::clone(&network),
@@ -217,20 +207,22 @@ impl Daemon {
         ));
         driver.load_alerts(&config.data_directory);
         driver.delays = DelayQueue::new(&config.testing.peer_delays_ms);
-        let accept_peer = move |stream, slot| Arc::clone(&network).accept_peer(stream, slot);
-        workers.spawn(create_table(MAX_INBOUND_HANDSHAKE_COUNT).accept_connections(peer_listener, accept_peer));
-        let serve_client = move |stream, slot| Arc::clone(&api).serve_connection(stream, slot);
-        workers.spawn(create_table(MAX_API_CONNECTION_COUNT).accept_connections(api_listener, serve_client));
+        driver.worker_demand = WorkerDemand::new(config.worker_threads);
+        let accept_peer =
+            move |stream, slot| network.workers.distribute_task(Arc::clone(&network).accept_peer(stream, slot));
+        driver_runtime.spawn(create_table(MAX_INBOUND_HANDSHAKE_COUNT).accept_connections(peer_listener, accept_peer));
+        let serve_client = move |stream, slot| workers.distribute_task(Arc::clone(&api).serve_connection(stream, slot));
+        driver_runtime.spawn(create_table(MAX_API_CONNECTION_COUNT).accept_connections(api_listener, serve_client));
         tracing::info!(
             node_id = %info.node_id,
             listen_address = %config.listen_address,
             api_address = %config.api.listen_address,
             channel_count = info.channel_count,
-            worker_count,
             "node started"
         );
 
-        let _cores = (config.host_directory.is_some() && worker_count == 0).then(CoreSubset::choose);
+        let _cores =
+            (config.host_directory.is_some() && config.worker_threads.unwrap_or(0) == 0).then(CoreSubset::choose);
         // As a spawned task, the driver is queued behind all connections that became readable together.
         let mut driver_task = driver_runtime.spawn(driver.run(inputs, calls, Arc::clone(&pair)));
         let result = driver_runtime.block_on(async {
@@ -243,7 +235,7 @@ impl Daemon {
             pair.report_stop(false).await;
             result
         });
-        worker_runtime.into_iter().chain([driver_runtime]).for_each(runtime::Runtime::shutdown_background);
+        driver_runtime.shutdown_background();
         pair.finish_process(result?)
     }
 }
@@ -299,12 +291,4 @@ fn recover_state(config: &NodeConfig, environment: Environment, time: Time) -> a
         .reconcile_files(&switch, disk_state == DiskState::Current, time.wall)
         .context("cannot remove unused result files")?;
     Ok((switch, DataFiles { wal, history, results: ResultDirectory::new(&config.data_directory), replay }))
-}
-
-fn choose_worker_count(channel_count: usize) -> usize {
-    (channel_count / CHANNELS_PER_WORKER).min(MAX_DEFAULT_WORKER_COUNT).min(*CORE_COUNT - 1)
-}
-
-fn build_runtime(builder: &mut runtime::Builder) -> std::io::Result<runtime::Runtime> {
-    builder.max_blocking_threads(MAX_BLOCKING_THREAD_COUNT).enable_all().build()
 }

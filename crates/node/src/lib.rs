@@ -1,7 +1,7 @@
 //! The node daemon: it drives the switch with a WAL, peer connections, a ledger connection and an HTTP API.
 //!
 //! One task, the `driver`, owns the switch and the disk. Connection tasks decrypt, verify and sign, and API tasks parse
-//! and serialize; both reach the driver through bounded queues. A small node runs all of them on one thread, and a hub
+//! and serialize; both reach the driver through bounded queues. A small node runs all of them on one thread, and a busy one
 //! moves all but the driver to worker threads. An HTLC passes `Network::receive_messages`, `Driver::handle_batch`,
 //! `Driver::commit_batch` and `Network::send_messages`.
 
@@ -37,6 +37,7 @@ pub mod tls;
 pub mod token;
 mod token_store;
 pub mod unused_seed;
+mod workers;
 
 pub use clock::register_descriptor;
 pub use config::NodeConfig;
@@ -53,3 +54,4 @@ pub use sablewire_store::load_context::get_loaded_path;
 pub use sablewire_switch::ExitReason;
 pub use signal_mask::set_hangup_blocked;
 pub use token::{Scope, derive_token};
+pub use workers::WORKER_THREAD_NAME;

@@ -5,9 +5,9 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use tokio::{runtime, sync::Notify, task::AbortHandle};
+use tokio::{sync::Notify, task::AbortHandle};
 
-use crate::limits::MAX_OUTBOX_BYTES;
+use crate::{limits::MAX_OUTBOX_BYTES, workers::Workers};
 
 /// Unlike a tokio channel, it holds no buffer while it is empty.
 pub struct Outbox<T> {
@@ -37,12 +37,12 @@ pub struct ConnectionHandle<T> {
 }
 
 impl<T> ConnectionHandle<T> {
-    pub fn spawn<F>(id: u64, workers: &runtime::Handle, serve: impl FnOnce(Arc<Outbox<T>>) -> F) -> Self
+    pub fn spawn<F>(id: u64, workers: &Arc<Workers>, serve: impl FnOnce(Arc<Outbox<T>>) -> F) -> Self
     where
         F: Future<Output = ()> + Send + 'static,
     {
         let outbox = Arc::new(Outbox { messages: Mutex::default(), has_messages: Notify::new() });
-        Self { id, task: workers.spawn(serve(Arc::clone(&outbox))).abort_handle(), outbox }
+        Self { id, task: tokio::spawn(workers.distribute_task(serve(Arc::clone(&outbox)))).abort_handle(), outbox }
     }
 
     /// Never waits, so that one slow connection cannot stall the driver.
@@ -75,7 +75,7 @@ mod tests {
 
     #[tokio::test]
     async fn send_fails_at_the_byte_limit() {
-        let connection = ConnectionHandle::spawn(0, &runtime::Handle::current(), |_| async {});
+        let connection = ConnectionHandle::spawn(0, &Arc::default(), |_| async {});
         let send_message = || connection.send((), MAX_OUTBOX_BYTES / 2).is_ok();
         assert_eq!([send_message(), send_message(), send_message()], [true, true, false]);
         connection.outbox.take_messages().await;
@@ -84,7 +84,7 @@ mod tests {
 
     #[tokio::test]
     async fn send_fails_while_the_outbox_is_full() {
-        let connection = ConnectionHandle::spawn(0, &runtime::Handle::current(), |_| async {});
+        let connection = ConnectionHandle::spawn(0, &Arc::default(), |_| async {});
         let messages = (0..MAX_OUTBOX_BYTES as u64 / 256).map(|index| [index; 32]);
         messages.clone().try_for_each(|message| connection.send(message, 1)).unwrap();
         assert!(connection.send([0; 32], 1).is_err());
@@ -98,8 +98,7 @@ mod tests {
     async fn outbox_holds_the_retransmitted_fulfills_of_200_full_channels() {
         use sablewire_proto::{HtlcId, Preimage, Scid, lock::Opening, wire::PeerMessage};
 
-        let connection =
-            ConnectionHandle::<crate::connection::QueuedMessage>::spawn(0, &runtime::Handle::current(), |_| async {});
+        let connection = ConnectionHandle::<crate::connection::QueuedMessage>::spawn(0, &Arc::default(), |_| async {});
         let opening = Opening::plain(Preimage([0; 32]));
         let message = PeerMessage::Fulfill { scid: Scid(1), id: HtlcId(0), opening, timing: None };
         let (length, expected_count) = (borsh::object_length(&message).unwrap(), 200 * 4096);

@@ -54,6 +54,7 @@ use crate::{
     limits::*,
     standby::Pair,
     token_store::TokenStore,
+    workers::Workers,
 };
 
 pub type ApiResult<T> = Result<T, ApiError>;
@@ -61,6 +62,7 @@ pub type ApiResult<T> = Result<T, ApiError>;
 pub struct Api {
     driver: DriverHandle,
     pub pair: Arc<Pair>,
+    pub workers: Arc<Workers>,
     keyring: Arc<Keys>,
     network_id: NodeId,
     tokens: Arc<TokenStore>,
@@ -94,6 +96,7 @@ impl Api {
         Self {
             driver,
             pair,
+            workers: Arc::default(),
             keyring,
             network_id: config.ledger.network_id,
             tokens,

@@ -59,7 +59,7 @@ impl Api {
             tokio::task::yield_now().await;
         }
         let (responses, response_body) = mpsc::channel(MAX_UNSENT_RESULT_COUNT);
-        tokio::spawn(async move {
+        tokio::spawn(Arc::clone(&self.workers).distribute_task(async move {
             // Lines that have been read outlive the connection.
             tokio::select! {
                 biased;
@@ -67,7 +67,7 @@ impl Api {
                 () = Arc::clone(&self).serve_pipeline(first_line, reader, responses, scope) => {}
             }
             drop(reader_guard);
-        });
+        }));
         build_response(NDJSON_CONTENT_TYPE, OutgoingBody::Lines(response_body))
     }
 
@@ -98,7 +98,7 @@ impl Api {
             match self.enqueue_command(&line, scope).await {
                 Ok((id, result, permit)) => {
                     let (responses, pair) = (responses.clone(), Arc::clone(&self.pair));
-                    tokio::spawn(async move {
+                    self.workers.spawn_task(async move {
                         tokio::select! {
                             // A command that writes no record waits for no acknowledgement of the standby.
                             result = pair.confirm_result(result) => {

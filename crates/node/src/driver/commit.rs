@@ -9,6 +9,7 @@ use super::Driver;
 
 impl Driver {
     pub(super) async fn commit_batch(&mut self) -> anyhow::Result<Option<ExitReason>> {
+        self.scale_threads()?;
         let has_outputs = self.dispatch_durable_outputs()?;
         if !self.storage.is_log_full() {
             let Commit { record, sequence } = self.switch.commit(!self.replies.is_empty() || !self.readers.is_empty());

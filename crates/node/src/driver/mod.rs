@@ -12,6 +12,7 @@ mod outputs;
 mod pacing;
 mod peers;
 mod receipts;
+mod scaling;
 mod shared_batch;
 mod storage;
 mod tracer;
@@ -36,6 +37,7 @@ use sablewire_proto::{
 };
 use sablewire_store::StoreError;
 use sablewire_switch::{ExitReason, Sequence, Switch};
+pub use scaling::WorkerDemand;
 pub use storage::{DataFiles, Storage};
 use tokio::{
     sync::{mpsc, oneshot},
@@ -73,6 +75,7 @@ pub struct Driver {
     dispatched_sequence: Sequence,
     results: ResultWriter,
     onion_workers: OnionWorkers,
+    pub worker_demand: WorkerDemand,
     clock: Clock,
     network: Arc<Network>,
     peers: PeerTable,
@@ -123,6 +126,7 @@ impl Driver {
             committed_replies: VecDeque::new(),
             readers: Vec::new(),
             onion_workers: OnionWorkers::new(results.driver.clone()),
+            worker_demand: WorkerDemand::default(),
             results,
             tracer: Tracer::new(network.trace_interval),
             clock,
@@ -285,7 +289,11 @@ impl Driver {
         let input_count = inputs.len();
         inputs.drain(..).for_each(|input| self.handle_input(input));
         let call_count = calls.map(|call| call(self)).count();
-        self.pacer.record_cycle(start_time.into_std(), input_count + call_count);
+        self.worker_demand.record_operations(queue_length + call_count);
+        // A pause would also stall the workers, whose sockets this thread polls.
+        if self.network.workers.count_threads() == 0 {
+            self.pacer.record_cycle(start_time.into_std(), input_count + call_count);
+        }
         if mem::take(&mut self.has_topology_changed) || self.switch.get_grant().is_none() {
             self.update_peer_table();
             self.publish_channel_changes();

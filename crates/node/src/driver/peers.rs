@@ -183,7 +183,7 @@ impl Driver {
                 let is_urgent = peer.is_dial_urgent(self.now);
                 let dial = Arc::clone(&self.network).dial_peer(node_id, node.address.clone(), is_urgent);
                 peer.dial_address = Some(node.address);
-                peer.dial_task = Some(self.network.workers.spawn(dial).abort_handle());
+                peer.dial_task = Some(tokio::spawn(self.network.workers.distribute_task(dial)).abort_handle());
             }
         }
     }
@@ -213,7 +213,7 @@ impl Driver {
         if let Err(error) = self.switch.handle_peer_connected(node_id, &candidate.grant) {
             tracing::debug!(peer = %node_id, %error, "refused a connection");
             if let ConnectError::Superseded(grant) = error {
-                let task = self.network.workers.spawn(Arc::clone(&self.network).refuse_peer(candidate, grant));
+                let task = tokio::spawn(Arc::clone(&self.network).refuse_peer(candidate, grant));
                 peer.refusal.replace(task.abort_handle()).iter().for_each(AbortHandle::abort);
             }
             return;

@@ -41,8 +41,9 @@ pub struct SharedBatch<T: BatchItem> {
 impl<T: BatchItem> SharedBatch<T> {
     /// Takes `items`, unless the node has no workers or the work is too little to share.
     pub fn start(network: &Network, items: &mut Vec<T>) -> Option<Arc<Self>> {
-        let total_count = if network.worker_count == 0 { 0 } else { items.iter().map(T::count_operations).sum() };
-        let worker_count = network.worker_count.min(total_count / OPERATIONS_PER_WORKER);
+        let thread_count = network.workers.count_threads();
+        let total_count = if thread_count == 0 { 0 } else { items.iter().map(T::count_operations).sum() };
+        let worker_count = thread_count.min(total_count / OPERATIONS_PER_WORKER);
         if worker_count == 0 {
             return None;
         }
@@ -59,7 +60,7 @@ impl<T: BatchItem> SharedBatch<T> {
         let batch = Arc::new(Self { codec: network.codec.clone(), chunks, next_index: 0.into() });
         for _ in 0..worker_count {
             let batch = Arc::clone(&batch);
-            network.workers.spawn(async move {
+            network.workers.spawn_task(async move {
                 while batch.process_next_chunk() {
                     task::yield_now().await;
                 }

@@ -1,4 +1,4 @@
-//! The driver's end of the WAL and the forward history. On a hub each has a thread, so the driver waits for neither.
+//! The driver's end of the WAL and the forward history. On a busy node each has a thread, so the driver waits for neither.
 
 use std::{
     io, mem,
@@ -84,30 +84,29 @@ impl Storage {
     pub fn new(
         DataFiles { wal, history, results, replay }: DataFiles,
         host: Option<HostLog>,
-        has_threads: bool,
         replication: Replication,
-    ) -> io::Result<Self> {
-        let waker = has_threads.then(Arc::<Notify>::default);
-        let (wal, history) = match &waker {
-            Some(waker) => {
-                (Worker::spawn("wal", wal, Arc::clone(waker))?, Worker::spawn("history", history, Arc::clone(waker))?)
-            }
-            None => (Worker::Inline(wal), Worker::Inline(history)),
-        };
+    ) -> Self {
         let (progress, submitted_sequence, unsubmitted_events) = Default::default();
-        Ok(Self {
-            wal,
+        Self {
+            wal: Worker::Inline(wal),
             replication,
             host,
-            history,
+            history: Worker::Inline(history),
             results,
             replay,
             progress,
-            waker,
+            waker: None,
             submitted_sequence,
             unsubmitted_events,
             snapshot: SnapshotState::Idle,
-        })
+        }
+    }
+
+    /// Starts the two threads, or waits for their jobs and ends them.
+    pub fn set_threads(&mut self, has_threads: bool) -> anyhow::Result<()> {
+        self.waker = has_threads.then(Arc::default);
+        self.wal.set_thread("wal", self.waker.clone())?;
+        self.history.set_thread("history", self.waker.clone())
     }
 
     /// Returns whether `submit_record` blocks until its record is durable.
@@ -397,7 +396,7 @@ mod tests {
         };
         let pair = Pair::open(&config, Arc::new(Keys::from_seed(&[1; 32])), false).unwrap();
         let replication = Replication::new(pair, DriverHandle { calls: tokio::sync::mpsc::channel(1).0 });
-        let mut storage = Storage::new(files, None, false, replication).unwrap();
+        let mut storage = Storage::new(files, None, replication);
         let replay_batch = Some((Tick(9), b"tags".to_vec()));
         storage.start_snapshot(Snapshot { bytes: Vec::new(), replay_batch, obsolete_files: Vec::new() });
         let (sender, receiver) = std::sync::mpsc::channel();

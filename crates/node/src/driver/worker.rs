@@ -1,12 +1,15 @@
 //! Runs blocking jobs on one value in order, either on a thread of their own or in the caller.
 
 use std::{
-    io,
+    io, mem,
     sync::{Arc, mpsc},
     thread::{self, JoinHandle},
 };
 
+use anyhow::Context;
 use tokio::sync::Notify;
+
+use crate::affinity::restore_cores;
 
 /// Beyond it, the caller blocks.
 const MAX_QUEUED_JOB_COUNT: usize = 4096;
@@ -21,14 +24,29 @@ pub enum Worker<T> {
         errors: mpsc::Receiver<anyhow::Error>,
         thread: JoinHandle<T>,
     },
+    /// [`Self::set_thread`] has failed, which stops the node.
+    Failed,
 }
 
 impl<T: Send + 'static> Worker<T> {
+    /// Waits for every job. Later ones run on a thread with `name` if there is a `waker`, and in the caller otherwise.
+    pub fn set_thread(&mut self, name: &str, waker: Option<Arc<Notify>>) -> anyhow::Result<()> {
+        let value = mem::replace(self, Self::Failed).finish_jobs()?;
+        *self = match waker {
+            Some(waker) => {
+                Self::spawn(name, value, waker).with_context(|| format!("cannot start the {name} thread"))?
+            }
+            None => Self::Inline(value),
+        };
+        Ok(())
+    }
+
     /// The first failed job ends the thread, and wakes `waker`.
-    pub fn spawn(name: &str, mut value: T, waker: Arc<Notify>) -> io::Result<Self> {
+    fn spawn(name: &str, mut value: T, waker: Arc<Notify>) -> io::Result<Self> {
         let ((jobs, receiver), (error_sender, errors)) =
             (mpsc::sync_channel::<Job<T>>(MAX_QUEUED_JOB_COUNT), mpsc::channel());
         let thread = thread::Builder::new().name(name.into()).spawn(move || {
+            restore_cores();
             if let Err(error) = receiver.iter().try_for_each(|job| job(&mut value)) {
                 _ = error_sender.send(error);
                 waker.notify_one();
@@ -46,6 +64,7 @@ impl<T: Send + 'static> Worker<T> {
         match self {
             Self::Inline(value) => job(value),
             Self::Thread { jobs, .. } => jobs.send(Box::new(job)).or_else(|_| self.poll_error()),
+            Self::Failed => self.poll_error(),
         }
     }
 
@@ -53,6 +72,7 @@ impl<T: Send + 'static> Worker<T> {
         match self {
             Self::Inline(_) => Ok(()),
             Self::Thread { errors, .. } => errors.try_recv().map_or(Ok(()), Err),
+            Self::Failed => Err(describe_failure()),
         }
     }
 
@@ -65,13 +85,35 @@ impl<T: Send + 'static> Worker<T> {
                 let value = thread.join().expect("no job panics");
                 errors.try_recv().map_or(Ok(value), Err)
             }
+            Self::Failed => Err(describe_failure()),
         }
     }
+}
+
+fn describe_failure() -> anyhow::Error {
+    anyhow::anyhow!("an earlier job or the start of a thread has failed")
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn jobs_keep_their_order_across_changes_of_the_thread() {
+        let mut worker = Worker::Inline(Vec::new());
+        for index in 0..1000 {
+            if index % 100 == 0 {
+                worker.set_thread("test", (index % 200 == 0).then(Arc::default)).unwrap();
+            }
+            worker
+                .submit_job(move |log| {
+                    log.push((index, thread::current().name() == Some("test")));
+                    Ok(())
+                })
+                .unwrap();
+        }
+        assert_eq!(worker.finish_jobs().unwrap(), Vec::from_iter((0..1000).map(|index| (index, index % 200 < 100))));
+    }
 
     #[tokio::test]
     async fn no_job_runs_after_a_failed_one() {

@@ -107,7 +107,7 @@ fn describe_setup(hosts: &[HostProfile], has_standbys: bool) -> String {
         },
         format!("ledger replicas: {}", hosts.iter().map(|host| host.setup.replica_count).sum::<usize>()),
         format!(
-            "nodes that start with workers: {}",
+            "nodes with worker threads: {}",
             hosts.iter().flat_map(|host| &host.nodes).filter(|node| node.worker_count > 0).count()
         ),
     ];

@@ -92,30 +92,28 @@ struct Sample {
 
 /// Moves this process to the peers' cores. Fails unless the hub's totals match the senders' results afterwards.
 pub async fn measure_hub(options: HubOptions) -> Result<HubResult, TestnetError> {
-    let hub_core_count = count_listed_cores(&options.hub_cores).context("invalid --hub-cores");
-    let hub_core_count = hub_core_count.map_err(TestnetError::InvalidInput)?;
-    (pin_process(std::process::id(), &options.peer_cores).context("invalid --peer-cores"))
-        .map_err(TestnetError::InvalidInput)?;
+    for (option, cores) in [("--hub-cores", &options.hub_cores), ("--peer-cores", &options.peer_cores)] {
+        let result = pin_process(std::process::id(), cores).with_context(|| format!("invalid {option}"));
+        result.map_err(TestnetError::InvalidInput)?;
+    }
     let directory = tempfile::tempdir_in(&options.directory).context("invalid --directory");
     let directory = directory.map_err(TestnetError::InvalidInput)?;
-    let (network, plan) =
-        provision_star(&options, hub_core_count, directory.path()).map_err(TestnetError::InvalidInput)?;
+    let (network, plan) = provision_star(&options, directory.path()).map_err(TestnetError::InvalidInput)?;
     Ok(network.supervise(saturate_hub(&network, &plan, &options)).await?)
 }
 
 /// Node 0 is the hub, and channel `i` connects it to node `i + 1`.
-fn provision_star(options: &HubOptions, hub_core_count: usize, directory: &Path) -> Result<(Network, NetworkPlan)> {
+fn provision_star(options: &HubOptions, directory: &Path) -> Result<(Network, NetworkPlan)> {
     let mut scenario = Scenario { seed: rand::random(), tick_ms: options.tick_ms, ..Scenario::default() };
     let hub = scenario.topology.add_node("hub");
     for index in 1..=options.peers {
         scenario.topology.attach_node(format!("peer{index}"), hub, MAX_AMOUNT);
     }
-    let mut settings = options.network.clone();
-    settings.node_settings.insert(0, format!("worker_threads={}", hub_core_count - 1));
+    let settings = &options.network;
     let layout = Layout::reserve_loopback(scenario.topology.node_count(), settings.select_replica_count(&scenario)?)?;
     let get_address = |node| layout.nodes[node as usize].public.address.clone();
     let plan = NetworkPlan::new(&scenario, settings.policy, Keys::from_seed, get_address);
-    let mut network = provision_network(&scenario, &settings, layout, directory)?;
+    let mut network = provision_network(&scenario, settings, layout, directory)?;
     network.standbys.retain(|node, _| *node == hub);
     Ok((network, plan))
 }
@@ -145,10 +143,12 @@ async fn saturate_hub(network: &Network, plan: &NetworkPlan, options: &HubOption
         failed_count: 0.into(),
     });
     let hub = network.list_local_nodes().next().expect("the star has a hub");
+    // The hub inherits its cores, and counts them at its start.
+    pin_process(std::process::id(), &options.hub_cores)?;
     hub.daemon.process.start().await?;
+    pin_process(std::process::id(), &options.peer_cores)?;
     hub.wait_until(|info| info.is_synced && info.channel_count > 0, POLL_INTERVAL, Instant::now() + RESPONSE_TIMEOUT)
         .await?;
-    pin_process(hub.daemon.process.pid().context("the hub has exited")?, &options.hub_cores)?;
     network.start_standbys().await?;
     if let Some((standby, cores)) = network.standbys.values().next().zip(options.standby_cores.as_ref()) {
         pin_process(standby.daemon.process.pid().context("the standby has exited")?, cores)?;
@@ -235,18 +235,11 @@ async fn verify_totals(hub: &LocalNode, load: &Load) -> Result<()> {
     }
 }
 
-fn count_listed_cores(cores: &str) -> Result<usize> {
-    Ok(run_taskset(&["--cpu-list", cores, "nproc"])?.trim().parse()?)
-}
-
 fn pin_process(pid: u32, cores: &str) -> Result<()> {
-    run_taskset(&["--all-tasks", "--pid", "--cpu-list", cores, &pid.to_string()]).map(drop)
-}
-
-fn run_taskset(arguments: &[&str]) -> Result<String> {
+    let arguments = ["--all-tasks", "--pid", "--cpu-list", cores, &pid.to_string()];
     let output = Command::new("taskset").args(arguments).output().context("cannot run taskset")?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
-    Ok(String::from_utf8(output.stdout)?)
+    Ok(())
 }
 
 impl fmt::Display for HubResult {

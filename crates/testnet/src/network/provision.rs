@@ -235,7 +235,6 @@ impl Provisioner<'_> {
         let mut config = NodeConfig::new(alias, location.public.listen_address, ledger);
         config.announced_address = Some(location.public.address.clone());
         config.graph_file = Some(self.directory.path.join(GRAPH_FILE_NAME));
-        config.worker_threads = Some(size.worker_threads);
         config.host_directory.clone_from(&self.host_directory);
         config.batch_interval_ms = if self.host_directory.is_some() { 0 } else { size.batch_interval_ms };
         config.api.listen_address = location.internal.listen_address;

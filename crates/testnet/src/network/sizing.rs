@@ -13,10 +13,6 @@ const SENDER_COST: f64 = 2.5;
 const FORWARDS_PER_ROUTE: f64 = 3.0;
 /// Shortest paths favour a node more than in proportion to its channel count.
 const DEGREE_EXPONENT: f64 = 1.5;
-/// A node gets worker threads if it would need this many cores on a saturated machine.
-const HUB_CORE_DEMAND: f64 = 0.4;
-/// With fewer cores, handing work to another thread only adds wake-ups.
-const MIN_CORE_COUNT_FOR_WORKERS: usize = 4;
 /// The load, in forwards per second, on each core or on the disk that justifies one millisecond of batching.
 const CORE_LOAD_PER_BATCH_MS: f64 = 100.0;
 const DISK_LOAD_PER_BATCH_MS: f64 = 1500.0;
@@ -31,7 +27,6 @@ const MAX_NICE_INCREMENT: f64 = 18.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct NodeSize {
-    pub worker_threads: usize,
     /// Without a host daemon. It is 0 unless the machine is busy.
     pub batch_interval_ms: u8,
     /// On a busy machine, it gives each node a share of the cores in proportion to its traffic.
@@ -111,7 +106,6 @@ pub fn compute_node_sizes(scenario: &Scenario, rows: &RowSummary, layout: &Layou
     let compute_size = |(load, row_count): (f64, usize)| {
         let share = load / total_load;
         let core_demand = share * core_count as f64;
-        let is_hub = core_count >= MIN_CORE_COUNT_FOR_WORKERS && core_demand >= HUB_CORE_DEMAND;
         let nice_increment = (UNIT_WEIGHT_CORE_DEMAND / core_demand).log(WEIGHT_PER_NICE_STEP);
         NodeSize {
             batch_interval_ms,
@@ -120,7 +114,6 @@ pub fn compute_node_sizes(scenario: &Scenario, rows: &RowSummary, layout: &Layou
             } else {
                 0
             },
-            worker_threads: if is_hub { ((2.0 * core_demand).ceil() as usize).clamp(2, core_count / 2) } else { 0 },
             history_size_mib: ((share * HISTORY_BUDGET_MIB) as u32).max(1),
             row_count,
         }
@@ -135,8 +128,6 @@ fn choose_batch_interval_ms(load_per_second: f64, core_count: usize) -> u8 {
 
 #[cfg(test)]
 mod tests {
-    use sablewire_proto::Msat;
-
     use super::*;
 
     #[test]
@@ -144,21 +135,6 @@ mod tests {
         for (load_per_second, core_count, expected) in [(900.0, 2, 0), (2000.0, 2, 10), (2000.0, 32, 0), (1e6, 32, 15)]
         {
             assert_eq!(choose_batch_interval_ms(load_per_second, core_count), expected);
-        }
-    }
-
-    #[test]
-    fn only_a_hub_on_a_large_machine_gets_worker_threads() {
-        let mut scenario = Scenario::default();
-        let hub = scenario.topology.add_node("hub");
-        for index in 0..100 {
-            scenario.topology.attach_node(format!("leaf{index}"), hub, Msat(1));
-        }
-        let layout = Layout::reserve_loopback(101, 1).unwrap();
-        for (core_count, expected_threads) in [(2, 0), (32, 16)] {
-            let sizes = compute_node_sizes(&scenario, &RowSummary::from_scenario(&scenario), &layout, core_count);
-            assert_eq!(sizes[0].worker_threads, expected_threads);
-            assert!(sizes[1..].iter().all(|size| size.worker_threads == 0));
         }
     }
 }

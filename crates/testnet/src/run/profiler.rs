@@ -1,6 +1,7 @@
 //! Measures where one host's time goes in each stage of a run.
 
 use std::{
+    fs,
     net::SocketAddr,
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
@@ -9,7 +10,7 @@ use std::{
 use anyhow::{Context, Result};
 use sablewire_api::Trace;
 use sablewire_audit::{HostProfile, HostSetup, MachineUsage, NodeUsage, ProcessUsage, Stage, StageUsage};
-use sablewire_node::NodeConfig;
+use sablewire_node::{NodeConfig, WORKER_THREAD_NAME};
 use sablewire_scenario::Scenario;
 use tokio::{
     task::spawn_blocking,
@@ -104,7 +105,8 @@ impl Profiler {
             let [usage, ProcessUsage { cpu_us, run_queue_us, .. }] = read_usage(node.daemon.process.pid());
             nodes.push(usage);
             if stage == self.main_stage {
-                profile.nodes.push(NodeUsage { node: node.index, worker_count: 0, cpu_us, run_queue_us });
+                let worker_count = node.daemon.process.pid().map_or(0, count_worker_threads);
+                profile.nodes.push(NodeUsage { node: node.index, worker_count, cpu_us, run_queue_us });
             }
         }
         nodes.extend(network.standbys.values().map(|standby| read_usage(standby.daemon.process.pid())[0]));
@@ -190,9 +192,8 @@ impl Profiler {
             replica_count: network.replicas.iter().flatten().count(),
             ..HostSetup::default()
         };
-        for (node, usage) in network.list_local_nodes().zip(&mut profile.nodes) {
+        for node in network.list_local_nodes() {
             let config = NodeConfig::load(&node.daemon.config_path)?;
-            usage.worker_count = config.worker_threads.unwrap_or(0);
             setup.max_batch_interval_ms = setup.max_batch_interval_ms.max(config.batch_interval_ms);
             setup.has_nice_values |= node.daemon.process.nice_increment > 0;
             setup.trace_interval = config.testing.trace_interval.map_or(0, Into::into);
@@ -200,6 +201,12 @@ impl Profiler {
         setup.relay_count = network.relays.processes.len();
         Ok(HostProfile { setup, ..profile })
     }
+}
+
+fn count_worker_threads(pid: u32) -> usize {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let names = threads.filter_map(|thread| fs::read_to_string(thread.path().join("comm")).ok());
+    names.filter(|name| name.trim_end() == WORKER_THREAD_NAME).count()
 }
 
 async fn wait_for_next_sample(clock: ScenarioClock) {
