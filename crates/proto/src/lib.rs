@@ -9,6 +9,7 @@ pub mod invoice;
 pub mod ledger;
 pub mod lock;
 pub mod onion;
+pub mod prepayment;
 pub mod proof;
 pub mod redaction;
 mod types;

@@ -7,7 +7,7 @@ use sablewire_proto::{Msat, Scid, Timestamp};
 
 use crate::{
     in_flight::InFlightTable, latency::LatencyTable, liquidity::LiquidityTable, overlay::GraphOverlay,
-    penalties::Penalties,
+    penalties::Penalties, prepayments::QuoteTable,
 };
 
 /// The limit on the pairs or nodes of one table.
@@ -38,6 +38,7 @@ pub(crate) struct Knowledge {
     pub liquidity: LiquidityTable,
     pub in_flight: InFlightTable,
     pub latency: LatencyTable,
+    pub quotes: QuoteTable,
 }
 
 pub(crate) fn remap_pair((payer, payee): Pair, remap: &impl Fn(u32) -> Option<u32>) -> Option<Pair> {
@@ -59,7 +60,7 @@ pub(crate) fn limit_entry_count<K: Copy + Ord + Hash, V, T: Ord>(
 
 impl Knowledge {
     pub fn has_transient_costs(&self) -> bool {
-        !self.penalties.is_empty() || !self.liquidity.is_empty() || self.latency.has_queues()
+        !self.penalties.is_empty() || !self.liquidity.is_empty() || self.latency.has_queues() || !self.quotes.is_empty()
     }
 
     /// Learns whether the forwarder of `hop` had the balance for `amount`, and whether the HTLC has moved it.
@@ -89,6 +90,7 @@ impl Knowledge {
         self.liquidity.remove_expired(now);
         self.in_flight.remove_expired(now);
         self.latency.remove_expired(now);
+        self.quotes.remove_expired(now);
     }
 
     /// Returns the same knowledge for the node indices of `new_graph`.
@@ -98,6 +100,7 @@ impl Knowledge {
             penalties: self.penalties.remap_nodes(&remap),
             liquidity: self.liquidity.remap_nodes(&remap),
             latency: self.latency.remap_nodes(&remap),
+            quotes: self.quotes.remap_nodes(&remap),
             in_flight: self.in_flight.remap_nodes(new_graph, &remap),
         }
     }

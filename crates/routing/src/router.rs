@@ -20,7 +20,7 @@ use crate::{
 
 pub struct Router {
     pub graph: GraphOverlay,
-    knowledge: Knowledge,
+    pub(crate) knowledge: Knowledge,
     cache: RouteCache,
     probe_budget: ProbeBudget,
 }

@@ -151,6 +151,10 @@ impl<'a> EdgeScorer<'a> {
             let channel_count = self.graph.get_adjacency(payer).edges.len();
             penalty += SMALL_NODE_PENALTY * (failure_count - 1) as f32 / channel_count as f32;
         }
+        if !knowledge.quotes.is_empty() {
+            let quote_cost = knowledge.quotes.estimate_cost(query.now, pair, self.model.amount);
+            penalty += quote_cost / self.model.hop_cost + knowledge.quotes.get_loss_penalty(query.now, payer);
+        }
         Some(penalty + price_time(knowledge.latency.estimate_delay_ms(query.now, pair)))
     }
 

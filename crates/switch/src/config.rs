@@ -48,6 +48,8 @@ pub struct SwitchConfig {
     pub heartbeat_interval_ms: u64,
     /// Own payments avoid channels with a higher `upfront_fee_ppm`, whose node would gain from failing them.
     pub max_upfront_fee_ppm: u32,
+    /// Own payments pay the prepayments that congested forwarders quote. Otherwise they avoid those channels, or fail.
+    pub pays_quotes: bool,
     /// No invoice is created while more than twice this many are open.
     pub history_limit: usize,
     /// The acknowledged settles that a channel keeps for its payee, at most 512. Only the simulator lowers it.
@@ -86,6 +88,7 @@ impl Default for SwitchConfig {
             registration_timeout_ms: None,
             heartbeat_interval_ms: 4000,
             max_upfront_fee_ppm: 100_000,
+            pays_quotes: true,
             history_limit: 250_000,
             retained_settle_count: RETAINED_SETTLE_COUNT,
             result_batch_size: 256,

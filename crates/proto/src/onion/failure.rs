@@ -8,9 +8,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use super::{HopSecret, MAX_HOP_COUNT, Purpose, apply_key_stream, is_mac_equal};
+use crate::prepayment::{QUOTE_BYTES, Quote};
 
-/// The code, followed by zeros that mark the layer of the failing node.
+/// The code and any quote, followed by zeros that mark the layer of the failing node.
 const MESSAGE_BYTES: usize = 16;
+const MARKER_OFFSET: usize = 1 + QUOTE_BYTES;
 const MAC_BYTES: usize = 4;
 /// Row `r` holds the MACs of the hop `r` steps downstream, which needs `MAX_HOP_COUNT - r` distances.
 const PACKET_BYTES: usize = compute_mac_offset(MAX_HOP_COUNT, 0);
@@ -58,6 +60,8 @@ pub enum FailureCode {
     DeadlineTooSoon = 20,
     /// The receiver takes no claim deadline now, and would take the same HTLC without one.
     DeadlineRefused = 21,
+    /// The outgoing channel is congested, and would take the HTLC on the terms of [`Failure::quote`].
+    PrepaymentRequired = 22,
 }
 
 impl FailureCode {
@@ -74,6 +78,7 @@ impl FailureCode {
             Self::ExpiryOutOfRange => "expiry_out_of_range",
             Self::DeadlineTooSoon => "deadline_too_soon",
             Self::DeadlineRefused => "deadline_refused",
+            Self::PrepaymentRequired => "prepayment_required",
             Self::OnionReplayed => "onion_replayed",
             Self::Expired | Self::ExpiredUnacknowledged => "expired",
             Self::PaymentRejected | Self::InvoiceReserved => "payment_rejected",
@@ -91,6 +96,15 @@ pub struct Failure {
     pub hop_index: usize,
     /// `None` if the packet is corrupt; then the payer or the payee of hop `hop_index` is responsible.
     pub code: Option<FailureCode>,
+    /// Present exactly with [`FailureCode::PrepaymentRequired`].
+    pub quote: Option<Quote>,
+}
+
+impl Failure {
+    /// Returns a failure without a quote.
+    pub fn new(hop_index: usize, code: Option<FailureCode>) -> Self {
+        Self { hop_index, code, quote: None }
+    }
 }
 
 #[derive(Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -110,8 +124,18 @@ impl FailurePacket {
     }
 
     pub fn new(secret: &HopSecret, code: FailureCode) -> Self {
+        Self::build_packet(secret, code, Quote::default())
+    }
+
+    /// Returns a failure with [`FailureCode::PrepaymentRequired`].
+    pub fn from_quote(secret: &HopSecret, quote: Quote) -> Self {
+        Self::build_packet(secret, FailureCode::PrepaymentRequired, quote)
+    }
+
+    fn build_packet(secret: &HopSecret, code: FailureCode, quote: Quote) -> Self {
         let mut packet = Self(Box::new([0; PACKET_BYTES]));
         packet.0[0] = code as u8;
+        packet.0[1..MARKER_OFFSET].copy_from_slice(&quote.to_bytes());
         packet.add_layer(secret)
     }
 
@@ -140,16 +164,18 @@ impl FailurePacket {
                 })
             });
             let Some(&nearest_candidate) = candidates.first() else {
-                return Failure { hop_index, code: None };
+                return Failure::new(hop_index, None);
             };
-            if nearest_candidate == hop_index && self.0[1..MESSAGE_BYTES].iter().all(|byte| *byte == 0) {
-                return Failure { hop_index, code: borsh::from_slice(&self.0[..1]).ok() };
+            if nearest_candidate == hop_index && self.0[MARKER_OFFSET..MESSAGE_BYTES].iter().all(|byte| *byte == 0) {
+                let code = borsh::from_slice(&self.0[..1]).ok();
+                let quote_bytes = self.0[1..].first_chunk().filter(|_| code == Some(FailureCode::PrepaymentRequired));
+                return Failure { hop_index, code, quote: quote_bytes.copied().map(Quote::from_bytes) };
             }
             for row in 1..MAX_HOP_COUNT {
                 self.move_row(row, row - 1);
             }
         }
-        Failure { hop_index: secrets.len().saturating_sub(1), code: None }
+        Failure::new(secrets.len().saturating_sub(1), None)
     }
 
     fn move_row(&mut self, source_row: usize, target_row: usize) {

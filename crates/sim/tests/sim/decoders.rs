@@ -186,7 +186,7 @@ fn failure_is_attributed_to_its_origin_or_to_the_corrupting_hop() {
                     }
                 }
                 let code = corrupt_index.is_none().then_some(FailureCode::FeeInsufficient);
-                let expected = Failure { hop_index: corrupt_index.unwrap_or(origin_index), code };
+                let expected = Failure::new(corrupt_index.unwrap_or(origin_index), code);
                 assert_eq!(packet.decrypt(&secrets), expected, "hop_count {hop_count}, origin_index {origin_index}");
             }
         }
@@ -197,7 +197,7 @@ fn failure_is_attributed_to_its_origin_or_to_the_corrupting_hop() {
 fn failure_of_a_node_without_its_secret_is_unreadable() {
     let secrets = build_route(&mut ChaCha8Rng::seed_from_u64(0), 3).secrets;
     let packet = FailurePacket::unauthenticated().add_layer(&secrets[0]);
-    assert_eq!(packet.decrypt(&secrets), Failure { hop_index: 1, code: None });
+    assert_eq!(packet.decrypt(&secrets), Failure::new(1, None));
 }
 
 #[test]

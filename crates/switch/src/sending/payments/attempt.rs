@@ -112,6 +112,9 @@ impl ActivePayment {
             self.excluded_channels.push(incoming_scid);
             return Err(Step::Attempt);
         }
+        if let Ok(PricedRoute { unpaid_scid: Some(scid), .. }) = route {
+            return Err(self.exclude_channel(scid, FailureCode::PrepaymentRequired.as_str()));
+        }
         route.map_err(|limit| match limit {
             _ if !self.has_refreshed_graph && self.last_failure.is_none() => Step::RefreshGraph,
             Limit::Fee => Step::FailAtLimit("fee_limit_exceeded", limit),
@@ -159,13 +162,14 @@ impl ActivePayment {
     /// Returns the first hop of `plan`, whose onion has been built.
     pub(super) fn build_attempt(&mut self, plan: PlannedAttempt, onion: BuildResult) -> Result<(Offer, Attempt), Step> {
         let final_expiry = Some(plan.route.compute_final_expiry());
-        let (hop_ids, PricedRoute { hops, amount, expiry, upfront_fee, .. }) = (plan.list_hops(), plan.route);
+        let (hop_ids, PricedRoute { hops, amount, expiry, upfront_fee, prepayments, .. }) =
+            (plan.list_hops(), plan.route);
         let (onion, secrets) = onion.map_err(|hop_index| self.exclude_channel(hops[hop_index].scid, "no_route"))?;
         let routing = AddRouting { is_endorsed: self.terms.is_endorsed, headroom: self.terms.headroom.0, onion };
         let lock = HashLock { hash: plan.lock_hash, expiry };
         let offer = Offer { scid: hops[0].scid, amount, lock, upfront_fee, routing };
         let success_fee = amount - self.invoice.amount_msat;
-        Ok((offer, Attempt { hops: hop_ids, secrets, success_fee, final_expiry, preimage: None }))
+        Ok((offer, Attempt { hops: hop_ids, secrets, success_fee, final_expiry, preimage: None, prepayments }))
     }
 
     /// Handles this node's own refusal to use the channel `scid`.

@@ -156,7 +156,9 @@ impl ActivePayment {
             LockKind::Plain => return None,
         };
         // Without a timeout, a deadline must not fail a payment that the expiry would have let settle.
-        let is_risky = !can_retry || self.deadline_history.is_refused || context.ticks.is_disconnected();
+        // A channel that lacks slots may take only short HTLCs.
+        let is_last = !can_retry && !route.prepayments.has_scarce_slots;
+        let is_risky = is_last || self.deadline_history.is_refused || context.ticks.is_disconnected();
         if self.terms.expiry.get_final_expiry().is_some() || (is_risky && timeout_seconds.is_none()) {
             return None;
         }

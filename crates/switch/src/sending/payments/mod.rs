@@ -2,6 +2,7 @@
 
 mod attempt;
 mod deadline;
+mod prepayment;
 mod record;
 mod request_checks;
 mod reservation;
@@ -29,6 +30,7 @@ use sablewire_routing::{AttemptOutcome, Router};
 use self::{
     attempt::{Step, UNAVAILABLE_RETRY_DELAY_MS},
     deadline::{PaymentIdSource, RouteDelays},
+    prepayment::PrepaidReceivers,
     send_window::SendWindow,
 };
 use crate::{
@@ -78,6 +80,7 @@ pub(crate) struct OutboundPayments {
     withheld_failures: BTreeMap<u64, Step>,
     window: SendWindow,
     payment_ids: PaymentIdSource,
+    prepaid_receivers: PrepaidReceivers,
     pub route_delays: RouteDelays,
 }
 
@@ -97,6 +100,7 @@ impl OutboundPayments {
             withheld_failures,
             window,
             payment_ids: PaymentIdSource::default(),
+            prepaid_receivers: PrepaidReceivers::default(),
             route_delays: RouteDelays::default(),
         }
     }
@@ -201,7 +205,9 @@ impl OutboundPayments {
             return None;
         }
         let can_delay = self.can_delay_payment(context.now(), index);
+        let is_suspect = self.prepaid_receivers.is_suspect(context, &self.get_active(index)?.invoice.receiver);
         let active = self.get_active_mut(index).filter(|active| active.attempt.is_none())?;
+        active.quote_history.is_receiver_suspect = is_suspect;
         context.waits.cancel(Task::Payment { index });
         let (is_windowed, is_endorsed) = (attempt_count == 0 && active.is_windowed(), active.terms.is_endorsed);
         let has_used_attempts = active.has_used_attempts(attempt_count);
@@ -295,6 +301,9 @@ impl OutboundPayments {
         record.attempt_count += u32::from(lock_kind == LockKind::Attempt);
         record.hop_count = attempt.hops.len() as u32;
         record.upfront_fee += upfront_fee;
+        if let Some(active) = record.active().filter(|_| !attempt.prepayments.is_empty()) {
+            self.prepaid_receivers.record_attempt(now, index, active);
+        }
         if let Some(deadline) = self.delay_deadlines.remove(&index) {
             self.remaining_delays_ms.insert(index, deadline.ms_since(now));
         }
@@ -332,12 +341,13 @@ impl OutboundPayments {
         packet: Result<FailurePacket, FailureCode>,
     ) {
         let attempt_count = self.history.get(index).map_or(0, |record| record.attempt_count);
-        let Some(active) = self.get_active_mut(index) else { return };
+        let Some(receiver) = self.get_active(index).map(|active| active.invoice.receiver) else { return };
+        self.prepaid_receivers.record_failure(context.now(), index, &receiver);
+        let active = self.get_active_mut(index).expect("the payment is active");
         let attempt = active.attempt.take().expect("a payment with an outgoing HTLC has an attempt");
         let expiry_code = packet.as_ref().err().copied();
-        let failure =
-            packet.map_or(Failure { hop_index: 0, code: expiry_code }, |packet| packet.decrypt(&attempt.secrets));
-        if failure == (Failure { hop_index: attempt.hops.len() - 1, code: Some(FailureCode::InvoiceReserved) })
+        let failure = packet.map_or(Failure::new(0, expiry_code), |packet| packet.decrypt(&attempt.secrets));
+        if failure == Failure::new(attempt.hops.len() - 1, Some(FailureCode::InvoiceReserved))
             && (active.lock_kind, lock.hash.kind()) == (LockKind::Plain, LockKind::Attempt)
         {
             active.reservation_expiry = Some(compute_reservation_expiry(lock.expiry));
@@ -354,10 +364,10 @@ impl OutboundPayments {
         {
             return self.resolve_payment(context, index, PaymentState::OutcomeUnknown);
         }
-        let step = match expiry_code {
+        let step = active.handle_quote(context, router, &attempt, failure).unwrap_or_else(|| match expiry_code {
             Some(code) => active.interpret_expiry(context, router, &attempt, 0, code),
             None => active.interpret_failure(context, router, &attempt, failure),
-        };
+        });
         let step = active.adapt_to_deadline(
             context,
             attempt_count,
@@ -390,6 +400,7 @@ impl OutboundPayments {
             self.window.record_queue_delay(context.now(), queue.delay_ms, [payer, payee]);
         }
         let (amount, success_fee) = (record.amount, attempt.success_fee);
+        self.prepaid_receivers.record_settlement(&record.active()?.invoice.receiver);
         router.record_attempt(Timestamp(context.now().0), &attempt.hops, amount, AttemptOutcome::Settled);
         self.resolve_payment(context, index, PaymentState::Settled { preimage, success_fee });
         Some((amount, success_fee))

@@ -10,10 +10,12 @@ use sablewire_proto::{
     lock::LockKind,
     onion::HopSecret,
 };
+use sablewire_routing::Prepayments;
 
 use super::{
     attempt::MAX_ATTEMPT_COUNT,
     deadline::{DeadlineHistory, DeadlineTerms, MAX_BACKOFF_SECONDS},
+    prepayment::QuoteHistory,
 };
 use crate::{
     accounting::{HistoryEntry, ResultClass},
@@ -88,6 +90,8 @@ pub(crate) struct ActivePayment {
     pub deadline_terms: DeadlineTerms,
     #[borsh(skip)]
     pub deadline_history: DeadlineHistory,
+    #[borsh(skip)]
+    pub quote_history: QuoteHistory,
 }
 
 /// The request's options, with their defaults applied.
@@ -146,6 +150,8 @@ pub(crate) struct Attempt {
     /// Set once the node has decided to pay.
     #[borsh(skip)]
     pub preimage: Option<Preimage>,
+    #[borsh(skip)]
+    pub prepayments: Prepayments,
 }
 
 impl ActivePayment {
@@ -182,6 +188,7 @@ impl ActivePayment {
                 timeout_seconds: options.timeout_seconds,
             },
             deadline_history: DeadlineHistory::default(),
+            quote_history: QuoteHistory::default(),
         };
         if options.max_expiry_tick.is_some() {
             payment.restrict_swap_leg(options.max_expiry_tick);
@@ -203,7 +210,8 @@ impl ActivePayment {
     }
 
     pub fn count_remaining_attempts(&self, attempt_count: u32) -> u32 {
-        if self.terms.route.is_some() { 1 } else { self.terms.max_attempt_count }.saturating_sub(attempt_count)
+        let route_count = if self.terms.route.is_some() { 1 + self.quote_history.repeat_count } else { u32::MAX };
+        route_count.min(self.terms.max_attempt_count).saturating_sub(attempt_count)
     }
 
     /// A given route is always attempted, and the latency of a held payment says nothing about load.

@@ -1,11 +1,11 @@
 //! Turns a payment into a route with each hop's amount, expiry and upfront fee.
 
 use sablewire_proto::{
-    AttemptSecret, MAX_EXPIRY_TICKS, Msat, OnionKey, Tick, Timestamp,
+    AttemptSecret, MAX_EXPIRY_TICKS, Msat, OnionKey, Scid, Tick, Timestamp,
     lock::LockKind,
     onion::{HopPayload, MAX_HOP_COUNT},
 };
-use sablewire_routing::{AttemptKind, ExpiryLimits, HtlcTerms, Limit, RouteHop, RouteQuery, Router};
+use sablewire_routing::{AttemptKind, ExpiryLimits, HtlcTerms, Limit, Prepayments, RouteHop, RouteQuery, Router};
 
 use super::record::{ActivePayment, ExpiryTerms};
 use crate::{channel::LinkTable, forwarding::MIN_EXPIRY_TICKS, runtime::Context};
@@ -23,6 +23,9 @@ pub(crate) struct PricedRoute {
     pub expiry: Tick,
     pub upfront_fee: Msat,
     pub attempt_secret: AttemptSecret,
+    pub prepayments: Prepayments,
+    /// A channel that has quoted a prepayment which the route lacks.
+    pub unpaid_scid: Option<Scid>,
 }
 
 impl PricedRoute {
@@ -84,11 +87,13 @@ impl RoutePlanner<'_> {
             },
             get_round_trip_ms: &|scid| links.find(scid).map_or(0, |link| link.get_round_trip_ms()),
         };
-        let hops = match &payment.terms.route {
+        let mut hops = match &payment.terms.route {
             Some(nodes) => router.resolve_route(&query, nodes)?,
             None => router.find_route(&query)?,
         };
-        let route = self.build_payloads(hops);
+        let prepayments = payment.add_prepayments(context, router, &query, &mut hops);
+        let (prepayments, unpaid_scid) = (prepayments.unwrap_or_default(), prepayments.err());
+        let route = PricedRoute { prepayments, unpaid_scid, ..self.build_payloads(hops) };
         // `resolve_route` does not enforce `max_ticks`.
         let is_too_late = payment.terms.expiry.get_max_expiry().is_some_and(|max_expiry| route.expiry > max_expiry);
         if is_too_late { Err(Limit::Expiry) } else { Ok(route) }
@@ -137,7 +142,8 @@ impl RoutePlanner<'_> {
         let payloads =
             hops.iter().enumerate().map(|(hop_index, hop)| (hop.onion_key, build_payload(hop_index))).collect();
         let HtlcTerms { amount, upfront_fee, .. } = hops[0].htlc;
-        PricedRoute { expiry: compute_expiry(&hops[0]), hops, payloads, amount, upfront_fee, attempt_secret }
+        let (expiry, prepayments) = (compute_expiry(&hops[0]), Prepayments::default());
+        PricedRoute { expiry, hops, payloads, amount, upfront_fee, attempt_secret, prepayments, unpaid_scid: None }
     }
 }
 

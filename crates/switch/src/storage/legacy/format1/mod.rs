@@ -339,6 +339,7 @@ fn convert_active_payment(active: old::ActivePayment) -> ActivePayment {
         has_expired_attempt: false,
         last_failure: active.last_failure,
         attempt: active.attempt.map(|old::Attempt { hops, secrets, success_fee }| Attempt {
+            prepayments: Default::default(),
             final_expiry: None,
             preimage: None,
             hops,
