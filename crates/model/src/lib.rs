@@ -14,6 +14,7 @@ mod ledger;
 mod mutants;
 mod node;
 mod ownership;
+mod parallel_channels;
 mod payments;
 mod processes;
 mod properties;

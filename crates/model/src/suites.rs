@@ -94,6 +94,7 @@ pub fn list_quick_checks() -> Vec<Box<dyn Check>> {
     ]
     .into_iter()
     .chain(crate::deadlines::list_quick_checks())
+    .chain(crate::parallel_channels::list_quick_checks())
     .chain(crate::standby::list_quick_checks())
     .collect()
 }

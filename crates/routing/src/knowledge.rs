@@ -3,7 +3,7 @@
 use std::hash::Hash;
 
 use foldhash::HashMap;
-use sablewire_proto::{Msat, Scid, Timestamp};
+use sablewire_proto::{Msat, Scid, Timestamp, graph::ChannelPolicy};
 
 use crate::{
     in_flight::InFlightTable, latency::LatencyTable, liquidity::LiquidityTable, overlay::GraphOverlay,
@@ -58,6 +58,21 @@ pub(crate) fn limit_entry_count<K: Copy + Ord + Hash, V, T: Ord>(
     }
 }
 
+/// Returns the parallel channels that the forwarder of `hop` tries for `amount` before it reports a lack of balance.
+fn list_substitutes(graph: &GraphOverlay, (pair, scid): Hop, amount: Msat) -> impl Iterator<Item = Scid> {
+    let paid_policy = graph.find_edge(pair, scid).map(|(_, edge)| edge.to_policy());
+    let is_covered = move |policy: ChannelPolicy| {
+        paid_policy.is_some_and(|paid_policy| {
+            policy.compute_success_fee(amount) <= paid_policy.compute_success_fee(amount)
+                && policy.upfront_fee_ppm <= paid_policy.upfront_fee_ppm
+                && policy.cltv_expiry_delta <= paid_policy.cltv_expiry_delta
+                && (policy.min_htlc_msat..=policy.max_htlc_msat).contains(&amount)
+        })
+    };
+    let edges = graph.find_edges(pair.0, pair.1).map(|(_, edge)| edge);
+    edges.filter(move |edge| edge.scid != scid.0 && is_covered(edge.to_policy())).map(|edge| Scid(edge.scid))
+}
+
 impl Knowledge {
     pub fn has_transient_costs(&self) -> bool {
         !self.penalties.is_empty() || !self.liquidity.is_empty() || self.latency.has_queues() || !self.quotes.is_empty()
@@ -72,6 +87,9 @@ impl Knowledge {
         match result {
             HopResult::InsufficientBalance => {
                 self.penalties.penalize_refusing_node(now, payer);
+                for substitute in list_substitutes(graph, hop, Msat(amount as u64)) {
+                    self.liquidity.lower_upper_bound(now, (pair, substitute), amount + held_amount);
+                }
                 // The rest of the capacity, of which `max_amount` is a lower bound, is the payee's or in flight.
                 let capacity = graph.find_edge(pair, scid).map_or(0, |(_, edge)| edge.max_amount().0);
                 self.liquidity.raise_lower_bound(now, reverse_hop, capacity as f32 - amount - held_amount);

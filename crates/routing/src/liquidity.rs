@@ -195,13 +195,17 @@ impl LiquidityTable {
             self.failure_rate += (f32::from(has_failed) - self.failure_rate) / self.sample_count as f32;
         }
         if has_failed {
-            self.last_failure_at = now;
-            let bounds = self.insert_entry(hop);
-            bounds.upper = Some(Bound { amount, observed_at: now });
-            bounds.lower.take_if(|lower| lower.amount >= amount);
+            self.lower_upper_bound(now, hop, amount);
         } else {
             self.raise_lower_bound(now, hop, amount);
         }
+    }
+
+    pub fn lower_upper_bound(&mut self, now: Timestamp, hop: Hop, amount: f32) {
+        self.last_failure_at = now;
+        let bounds = self.insert_entry(hop);
+        bounds.upper = Some(Bound { amount, observed_at: now });
+        bounds.lower.take_if(|lower| lower.amount >= amount);
     }
 
     pub fn raise_lower_bound(&mut self, now: Timestamp, hop: Hop, amount: f32) {

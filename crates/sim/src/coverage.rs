@@ -30,6 +30,7 @@ define_situations! {
     SecondPayer => "refused second payers",
     MissedDeadline => "attempts that missed a claim deadline",
     AcceptedRetry => "retries that replaced an accepted HTLC",
+    ParallelForward => "forwards on a parallel channel",
     SwapLeg => "swaps whose second leg was requested",
     CompletedSwap => "swaps with both legs paid",
     ForwardedSwap => "of those, with a forwarded second leg",

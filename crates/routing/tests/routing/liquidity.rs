@@ -68,7 +68,7 @@ fn later_evidence_of_liquidity_overrides_a_failure() {
 #[test]
 fn retry_keeps_the_hops_that_carried_the_failed_attempt() {
     let mut router = build_parallel_channels();
-    router.graph.apply_update(GraphUpdate::UpsertChannel(build_channel(5, [2, 3], [0; 2])));
+    router.graph.apply_update(GraphUpdate::UpsertChannel(build_channel(5, [2, 3], [10; 2])));
     record_attempt(&mut router, &[(1, 1), (3, 2), (4, 3)], AttemptOutcome::InsufficientBalance { hop_index: 2 });
     assert_eq!(find_scids(&mut router, &RouteQuery { amount: AMOUNT, ..build_query(0, 3) }).unwrap(), [1, 3, 5]);
 }

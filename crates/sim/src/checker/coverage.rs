@@ -53,7 +53,11 @@ impl World {
             };
             updates.iter().filter(is_retry).count()
         };
+        let parallel_forwards = checker.list_htlcs().filter(|(_, record)| {
+            checker.find_htlcs(record.next_onion_id).any(|(direction, _)| Some(direction.scid) != record.next_scid)
+        });
         for (situation, count) in [
+            (Situation::ParallelForward, parallel_forwards.count()),
             (Situation::MissedDeadline, missed_attempts.count()),
             (
                 Situation::AcceptedRetry,

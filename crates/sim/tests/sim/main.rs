@@ -33,6 +33,7 @@ mod mass_events;
 mod model_traces;
 mod onion_jobs;
 mod own_settles;
+mod parallel_channels;
 mod payment_flow;
 mod peer_input;
 mod planted_bugs;

@@ -9,7 +9,7 @@ use sablewire_sim::{World, WorldConfig};
 use crate::support::*;
 
 /// Each entry is a channel with the policy of both its directions.
-fn start_with_policies(channels: &[([NodeIndex; 2], ChannelPolicy)]) -> World {
+pub fn start_with_policies(channels: &[([NodeIndex; 2], ChannelPolicy)]) -> World {
     let mut scenario = build_scenario(&channels.iter().map(|(nodes, _)| *nodes).collect::<Vec<_>>());
     for (channel, (_, policy)) in scenario.topology.channels.iter_mut().zip(channels) {
         channel.policies = [*policy; 2];
@@ -104,7 +104,9 @@ fn sender_avoids_a_depleted_parallel_channel_after_one_failure() {
 fn unknown_channel_failure_refreshes_the_graph_and_retries() {
     // The checker models only the channels of the genesis state.
     let mut world = start_network(&[[A, B], [B, C]], |config| {
-        (config.is_checked, config.switch.heartbeat_interval_ms) = (false, 10_000)
+        (config.is_checked, config.switch.heartbeat_interval_ms) = (false, 10_000);
+        // With the old fee, B would use the new channel without a failure.
+        config.switch.default_policy.base_fee_msat = Msat(2000);
     });
     world.run_for(100);
     let receiver = world.plan.node_ids[C as usize];
@@ -283,10 +285,10 @@ fn sender_makes_one_attempt_towards_a_receiver_that_is_known_to_be_full() {
     channels.push(([A, B], build_policy(0, 40)));
     let mut world = start_with_policies(&channels);
     deplete_channels(&mut world, [B, C], 4);
-    for expected_attempt_count in [4, 1, 1] {
+    for _ in 0..3 {
         let view = complete_payment(&mut world, [A, C], AMOUNT, PaymentOptions::default());
         assert_eq!(view.failure_reason.as_deref(), Some("insufficient_balance"));
-        assert_eq!(view.attempt_count, expected_attempt_count);
+        assert_eq!(view.attempt_count, 1);
     }
     assert_promises(&mut world);
 }

@@ -81,8 +81,14 @@ impl Switch {
         }
     }
 
-    /// Stages an outgoing add for a forward or an own payment, or refuses it at once.
-    pub(crate) fn offer_htlc(&mut self, source: Source, mut offer: Offer) -> Result<HtlcKey, ForwardError> {
+    /// Stages the first hop of the own payment `index`, or refuses it at once.
+    pub(crate) fn offer_own_htlc(&mut self, index: u64, offer: Offer) -> Result<HtlcKey, ForwardError> {
+        let grant = self.admit_htlc(None, &offer)?;
+        Ok(self.add_outgoing(Source::Payment { index }, Some(grant), offer))
+    }
+
+    /// Occupies a slot for `offer`, which is an own payment if `incoming_scid` is `None`.
+    pub(super) fn admit_htlc(&mut self, incoming_scid: Option<Scid>, offer: &Offer) -> Result<Grant, ForwardError> {
         let scid = offer.scid;
         let link =
             self.state.links.find(scid).filter(|link| link.is_in_service()).ok_or(ForwardError::UnknownChannel)?;
@@ -93,15 +99,15 @@ impl Switch {
             self.sign_updates(scid);
         }
         let Self { context, state, .. } = self;
-        let incoming_scid = if let Source::Forward(key) = source { Some(key.scid) } else { None };
         let input = AdmissionInput { context, links: &state.links, circuits: &state.circuits };
-        let grant = state.admission_control.admit_offer(input, incoming_scid, &offer)?;
-        (offer.routing.is_endorsed, offer.routing.headroom) = (grant.is_endorsed, grant.headroom.0);
-        Ok(self.add_outgoing(source, Some(grant), offer))
+        state.admission_control.admit_offer(input, incoming_scid, offer)
     }
 
     /// Stages the add of an admitted `offer`. Only a carrier has no source.
-    pub(crate) fn add_outgoing(&mut self, source: Source, grant: Option<Grant>, offer: Offer) -> HtlcKey {
+    pub(crate) fn add_outgoing(&mut self, source: Source, grant: Option<Grant>, mut offer: Offer) -> HtlcKey {
+        if let Some(grant) = &grant {
+            (offer.routing.is_endorsed, offer.routing.headroom) = (grant.is_endorsed, grant.headroom.0);
+        }
         let (Self { context, state, .. }, scid) = (self, offer.scid);
         let is_plain = offer.lock.hash.kind() == LockKind::Plain && source != Source::None;
         let onion = is_plain.then(|| offer.routing.onion.clone());
@@ -132,12 +138,15 @@ impl Switch {
         self.fail_incoming_with_code(key, code);
     }
 
-    fn try_forward(&mut self, key: HtlcKey, offer: Offer) -> Result<(), ForwardError> {
+    fn try_forward(&mut self, key: HtlcKey, mut offer: Offer) -> Result<(), ForwardError> {
         let incoming = self.state.circuits.get_incoming(key).expect("the HTLC is pending");
         let replay_key =
             self.state.admission_control.check_forward(self.build_admission_input(), key.scid, incoming, &offer)?;
         let (passed_fee, lock_kind) = (offer.upfront_fee, offer.lock.hash.kind());
-        let outgoing_key = self.offer_htlc(Source::Forward(key), offer)?;
+        let grant = self
+            .admit_htlc(Some(key.scid), &offer)
+            .or_else(|error| self.admit_on_parallel_channel(key, &mut offer, error))?;
+        let outgoing_key = self.add_outgoing(Source::Forward(key), Some(grant), offer);
         if lock_kind == LockKind::Plain {
             let notice =
                 ReservationEvent::PlainLockForwarded { incoming_scid: key.scid, outgoing_scid: outgoing_key.scid };

@@ -7,5 +7,6 @@ mod circuit;
 mod forward;
 mod incoming;
 mod outgoing;
+mod parallel;
 
 pub(crate) use circuit::*;

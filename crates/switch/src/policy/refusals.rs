@@ -11,10 +11,10 @@ use crate::{
 };
 
 impl Switch {
-    /// Returns whether the channel of `offer` lacks a slot, the balance or the in-flight cap for it.
-    pub(crate) fn is_channel_full(&self, offer: &Offer) -> bool {
-        self.state.links.find(offer.scid).is_some_and(|link| {
-            let usage = self.state.circuits.get_counters(offer.scid).outgoing;
+    /// Returns whether the channel `scid` lacks a slot, the balance or the in-flight cap for `offer`.
+    pub(crate) fn is_channel_full(&self, scid: Scid, offer: &Offer) -> bool {
+        self.state.links.find(scid).is_some_and(|link| {
+            let usage = self.state.circuits.get_counters(scid).outgoing;
             check_capacity(link, usage, offer.amount, offer.upfront_fee).is_err()
         })
     }

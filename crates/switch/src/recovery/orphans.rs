@@ -88,31 +88,33 @@ impl Switch {
         self.context.waits.wake(Task::Htlc(HtlcRef::Incoming(key)));
     }
 
-    /// Forwards a retransmitted add once its two channels have shown that it was neither forwarded nor refused before.
-    /// A full outgoing channel refuses it at once, if the witness shows that instead.
+    /// Forwards a retransmitted add once its own channel and every channel to the next peer have shown that it was neither
+    /// forwarded nor refused before. For an outgoing channel that cannot take it, the witness can show that instead.
     pub(crate) fn forward_deferred_offer(&mut self, key: HtlcKey) {
         self.forward_stored_offer(key, |switch, offer| {
             let recovery = &switch.state.recovery;
-            ![key.scid, offer.scid]
-                .into_iter()
-                .filter_map(|scid| switch.state.links.find(scid))
-                .any(Link::may_be_rolled_back)
-                && (recovery.is_verified(offer.scid)
-                    || (recovery.is_witnessed(offer.scid) && switch.is_channel_full(offer)))
+            let lacks_successor = |link: &Link| {
+                let is_unusable = || !link.is_in_service() || switch.is_channel_full(link.scid(), offer);
+                !link.may_be_rolled_back()
+                    && (recovery.is_verified(link.scid()) || (recovery.is_witnessed(link.scid()) && is_unusable()))
+            };
+            !switch.state.links.get(key.scid).may_be_rolled_back()
+                && switch.list_parallel_links(offer.scid).all(lacks_successor)
         });
     }
 
     /// Returns whether the process may have returned to a memory snapshot after forwarding the add `key` as `offer`.
     pub(crate) fn may_have_forwarded_before_rollback(&self, key: HtlcKey, offer: &Offer) -> bool {
-        let links = &self.state.links;
-        links.get(key.scid).is_last_update_retransmitted()
-            && links.find(offer.scid).is_some_and(Link::may_be_rolled_back)
+        self.state.links.get(key.scid).is_last_update_retransmitted()
+            && self.list_parallel_links(offer.scid).any(Link::may_be_rolled_back)
     }
 
     /// Keeps the add `key` until the peer of `offer` answers, or nobody can claim `offer` any more.
     pub(crate) fn hold_retransmitted_add(&mut self, key: HtlcKey, offer: Offer) {
         // No connection from a memory snapshot gets an answer.
-        self.state.links.get_mut(offer.scid).request_acknowledgement(&mut self.context);
+        for scid in self.list_parallel_links(offer.scid).map(Link::scid).collect::<Vec<_>>() {
+            self.state.links.get_mut(scid).request_acknowledgement(&mut self.context);
+        }
         let delay = ReleaseDelay::Until(offer.lock.expiry);
         self.state.circuits.update_incoming(key, |incoming| {
             if offer.lock.expiry < incoming.htlc.lock.expiry {
@@ -171,12 +173,14 @@ impl Switch {
     }
 
     /// Wakes the orphans that have waited for the channel `scid` to be verified. Until it is the last one, those are only the
-    /// offers for it, so a hub's start takes linear time.
+    /// offers for its peer, so a hub's start takes linear time.
     pub(super) fn wake_orphans_of_channel(&mut self, scid: Scid) {
         if self.state.recovery.is_complete() {
             return self.wake_all_orphans();
         }
-        for key in self.state.circuits.list_deferred_offers(scid) {
+        let links = &self.state.links;
+        let scids = links.list_peer_scids(&links.get(scid).peer());
+        for key in scids.iter().flat_map(|scid| self.state.circuits.list_deferred_offers(*scid)) {
             self.context.waits.wake(Task::Htlc(HtlcRef::Incoming(key)));
         }
     }

@@ -27,8 +27,8 @@ impl Switch {
 
     /// Returns whether the new HTLC `key` waits for the first session of the channel of `offer`, as a retransmitted one does.
     pub(crate) fn defer_takeover_forward(&mut self, key: HtlcKey, offer: &Offer) -> bool {
-        let may_wait =
-            self.state.recovery.get_sync_state(offer.scid) == SyncState::Unverified && !self.is_channel_full(offer);
+        let may_wait = self.state.recovery.get_sync_state(offer.scid) == SyncState::Unverified
+            && !self.is_channel_full(offer.scid, offer);
         if may_wait
             && self.recovery_session.takeover_forwards.is_none()
             && self.state.links.get(offer.scid).find_connect_deadline(self.context.now()).is_some()

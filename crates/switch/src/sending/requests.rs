@@ -10,7 +10,6 @@ use sablewire_proto::{
 
 use crate::{
     Switch,
-    forwarding::Source,
     policy::Load,
     runtime::{Deadline, NodeTime, Task},
     sending::{PlannedAttempt, validate_request},
@@ -118,7 +117,7 @@ impl Switch {
         };
         let (scid, amount, upfront_fee, lock_kind) =
             (offer.scid, offer.amount, offer.upfront_fee, offer.lock.hash.kind());
-        self.offer_htlc(Source::Payment { index }, offer).map_err(|error| (scid, error))?;
+        self.offer_own_htlc(index, offer).map_err(|error| (scid, error))?;
         self.send_invoice_time(scid, index);
         self.state.accounting.book_attempt(upfront_fee);
         let now = Timestamp(self.context.now().0);
