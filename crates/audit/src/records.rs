@@ -68,6 +68,9 @@ pub struct RunInfo {
     /// The names of the hosts that have failed for good and left no records.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lost_hosts: Vec<String>,
+    /// The names of the hosts whose launchers were silent for a while, which excuses nothing.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub silent_hosts: Vec<String>,
 }
 
 /// The measured time from the replacement of a node's disk until that node had rebuilt all its channels.

@@ -72,7 +72,17 @@ impl Report {
                 self.run.lost_hosts
             )
         });
-        [drain_warning, fault_warning, loss_warning].into_iter().flatten().chain(self.describe_overload())
+        let silence_warning = (!self.run.silent_hosts.is_empty()).then(|| {
+            format!(
+                "The launchers of the hosts {:?} were silent for over 4 s, which excuses nothing. If you paused them or cut them \
+                 off, merge with --faulty-hosts.\n",
+                self.run.silent_hosts
+            )
+        });
+        [drain_warning, fault_warning, loss_warning, silence_warning]
+            .into_iter()
+            .flatten()
+            .chain(self.describe_overload())
     }
 
     /// Returns a line about the honest payments of a real-process run that failed for lack of CPU time, if any did.

@@ -70,6 +70,7 @@ pub fn build_run() -> (Scenario, RunRecords) {
             requested_closes: Vec::new(),
             stale_periods: Vec::new(),
             unscheduled_fault_count: 0,
+            silent_hosts: Vec::new(),
             lost_hosts: Vec::new(),
         },
         results: vec![settled.clone(), PaymentResult { latency_ms: 530, ..settled }, expired],

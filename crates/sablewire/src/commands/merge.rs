@@ -18,11 +18,15 @@ pub struct Arguments {
     host_directories: Vec<PathBuf>,
     #[arg(long, value_name = "DIR")]
     output_directory: PathBuf,
+    /// The hosts that you paused or cut off. The audit treats their silences as faults.
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    faulty_hosts: Vec<String>,
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
-    let Arguments { scenario_directory, host_directories, output_directory } = arguments;
+    let Arguments { scenario_directory, host_directories, output_directory, faulty_hosts } = arguments;
     print_output(
-        &merge_hosts(&scenario_directory, &host_directories, &output_directory).map_err(Failure::InvalidInput)?,
+        &merge_hosts(&scenario_directory, &host_directories, &faulty_hosts, &output_directory)
+            .map_err(Failure::InvalidInput)?,
     )
 }

@@ -2,35 +2,40 @@
 //! reports its progress to the observers, and depends on no single host.
 
 use std::{
+    collections::BTreeSet,
     sync::{Arc, Mutex, OnceLock},
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use sablewire_proto::{
     crypto::{Keyring, Keys},
     invoice::Invoice,
 };
-use sablewire_transport::{Connection, Transport, TransportError, bind_listener};
+use sablewire_scenario::HostIndex;
+use sablewire_transport::{Transport, TransportError, bind_listener};
 use tokio::{
     sync::{mpsc, watch},
     task::JoinSet,
-    time::{Instant, sleep, timeout, timeout_at},
+    time::{Instant, sleep, timeout},
 };
 
 use super::{
     Deployment,
+    barrier::{Barrier, JOIN_TIMEOUT, Tolerance},
     observer::{HostStage, MAX_REPORT_GAP_MS, Observations, Observer, Progress, ProgressReport, Verdict},
     rpc::{RUNTIME, RemoteLauncher, Request},
     server::Server,
+    upload::{RecordStore, upload_records},
 };
-use crate::run::{
-    clock::ScenarioClock,
-    load::{InvoiceIssuer, InvoiceResult},
+use crate::{
+    network::layout::Layout,
+    run::{
+        clock::ScenarioClock,
+        load::{InvoiceIssuer, InvoiceResult},
+    },
 };
 
-/// The longest time between the starts of two hosts' launchers.
-const JOIN_TIMEOUT: Duration = Duration::from_secs(300);
 const JOIN_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
@@ -50,13 +55,6 @@ pub struct HostGroup {
     /// By observer: its last verdict, and when that arrived. At first it is the default, at the start of the reports.
     verdicts: Mutex<Vec<(Verdict, Instant)>>,
     _listener: JoinSet<()>,
-}
-
-/// The connections between the first host and every other, each with the remote host's name.
-#[derive(Default)]
-pub struct Barrier {
-    is_first_host: bool,
-    connections: Vec<(String, Connection)>,
 }
 
 /// `fingerprint` identifies the inputs of the run, and only launchers with equal ones can connect.
@@ -96,10 +94,12 @@ impl HostGroup {
     pub async fn join(
         deployment: &Deployment,
         fingerprint: &blake3::Hash,
+        layout: &Layout,
         issuer: Arc<InvoiceIssuer>,
+        records: RecordStore,
         is_resumed: bool,
     ) -> Result<(Self, Barrier)> {
-        let &Deployment { ref manifest, host_index, host_timeout } = deployment;
+        let &Deployment { ref manifest, host_index, host_timeout, .. } = deployment;
         let address = manifest.hosts[host_index].get_endpoint(0)?.listen_address;
         let socket = RUNTIME
             .spawn(async move { bind_listener(address) })
@@ -107,7 +107,7 @@ impl HostGroup {
             .with_context(|| format!("cannot listen on {address}"))?;
         let (transport, (joins, join_receiver)) = (create_transport(fingerprint), mpsc::channel(1));
         let observer = Mutex::new(Observer::new(manifest.hosts.len(), host_timeout.as_millis() as u64));
-        let server = Arc::new(Server { transport, issuer, joins, run: OnceLock::new(), observer });
+        let server = Arc::new(Server { transport, issuer, joins, run: OnceLock::new(), observer, records });
         let group = Self {
             host_index,
             host_timeout,
@@ -118,38 +118,32 @@ impl HostGroup {
             _listener: spawn_tasks([Arc::clone(&server).accept_connections(socket)]),
             server,
         };
-        let connections = match host_index {
-            _ if is_resumed => Vec::new(),
-            0 => group.accept_hosts(join_receiver).await?,
-            _ => vec![group.join_first_host().await?],
+        let mut barrier = match host_index {
+            _ if is_resumed => Barrier::default(),
+            0 => {
+                let replica_hosts = layout.replicas.iter().map(|location| location.host_index as HostIndex);
+                let tolerance = Tolerance {
+                    host_names: manifest.hosts.iter().map(|host| host.name.clone()).collect(),
+                    required_hosts: replica_hosts.chain([0]).collect(),
+                    max_missing_count: deployment.max_missing_host_count,
+                    host_timeout,
+                };
+                Barrier::accept_participants(tolerance, join_receiver).await?
+            }
+            _ => group.join_first_host().await?,
         };
-        let mut barrier = Barrier { is_first_host: host_index == 0, connections };
         barrier.wait_for_all().await?;
         Ok((group, barrier))
     }
 
-    async fn accept_hosts(&self, mut joins: mpsc::Receiver<(usize, Connection)>) -> Result<Vec<(String, Connection)>> {
-        let deadline = Instant::now() + JOIN_TIMEOUT;
-        let (mut connections, mut missing_hosts) = (Vec::new(), Vec::from_iter(1..self.launchers.len()));
-        while let Some(&missing_host) = missing_hosts.first() {
-            let Ok(Some((host_index, connection))) = timeout_at(deadline, joins.recv()).await else {
-                bail!("host {:?} did not join within {JOIN_TIMEOUT:?}", self.launchers[missing_host].name);
-            };
-            ensure!(missing_hosts.contains(&host_index), "two launchers run as the host at index {host_index}");
-            missing_hosts.retain(|&index| index != host_index);
-            connections.push((self.launchers[host_index].name.clone(), connection));
-        }
-        Ok(connections)
-    }
-
-    async fn join_first_host(&self) -> Result<(String, Connection)> {
+    async fn join_first_host(&self) -> Result<Barrier> {
         let (deadline, transport) = (Instant::now() + JOIN_TIMEOUT, &self.server.transport);
         let RemoteLauncher { name, address, .. } = &self.launchers[0];
         loop {
             match transport.connect(address.as_str(), transport.keyring.node_id()).await {
                 Ok(mut connection) => {
                     connection.writer.send_value(&(0_u64, Request::Join { host_index: self.host_index })).await?;
-                    return Ok((name.clone(), connection));
+                    return Ok(Barrier::new_participant(name.clone(), connection));
                 }
                 Err(TransportError::NetworkMismatch { .. }) => {
                     bail!("host {name:?} runs with a different scenario, manifest or options")
@@ -167,6 +161,32 @@ impl HostGroup {
 
     pub async fn obtain_invoice(&self, host_index: usize, row_index: usize) -> Result<InvoiceResult> {
         self.launchers[host_index].send_request(Request::ObtainInvoice { row_index }, REQUEST_TIMEOUT).await
+    }
+
+    /// Makes `hosts` lost from time 0.
+    pub fn set_missing_hosts(&self, hosts: &BTreeSet<HostIndex>) {
+        hosts.iter().for_each(|&host| self.server.lock_observer().mark_missing(host));
+    }
+
+    /// Returns the index of the host that merges the records: the first observer that is not lost.
+    pub fn find_collector(&self) -> Option<usize> {
+        self.observer_indices.iter().copied().find(|&index| index == self.host_index || !self.is_lost(index))
+    }
+
+    /// Sends this host's `records` to the collector, unless it is this host.
+    pub async fn upload_records(&self, records: &[u8]) -> Result<()> {
+        // The next observer becomes the collector only after one `host_timeout`.
+        let deadline = Instant::now() + 2 * self.host_timeout;
+        loop {
+            let index = self.find_collector().context("every observer is lost")?;
+            if index == self.host_index {
+                return Ok(());
+            }
+            match upload_records(&self.launchers[index], self.host_index, records).await {
+                Err(_) if Instant::now() < deadline => sleep(self.get_final_report_interval()).await,
+                result => return result.with_context(|| format!("host {:?}", self.launchers[index].name)),
+            }
+        }
     }
 
     /// Returns the tasks that send the reports.
@@ -254,27 +274,5 @@ impl HostGroup {
     /// Returns `None` unless this host is an observer.
     pub fn list_observations(&self, clock: ScenarioClock) -> Option<Observations> {
         self.is_observer().then(|| self.server.lock_observer().list_observations(clock.get_time_ms()))
-    }
-}
-
-impl Barrier {
-    pub async fn wait_for_all(&mut self) -> Result<()> {
-        self.exchange_maximum(0).await.map(drop)
-    }
-
-    /// Waits until every host has made its call, and returns the greatest `value`.
-    pub async fn exchange_maximum(&mut self, mut value: u64) -> Result<u64> {
-        // The first host receives and then sends. The others send and then receive.
-        for is_receiving in [self.is_first_host, !self.is_first_host] {
-            for (name, Connection { reader, writer, .. }) in &mut self.connections {
-                let describe = || format!("lost the launcher of host {name:?} before time 0");
-                if is_receiving {
-                    value = value.max(reader.receive_value().await.with_context(describe)?);
-                } else {
-                    writer.send_value(&value).await.with_context(describe)?;
-                }
-            }
-        }
-        Ok(value)
     }
 }

@@ -17,6 +17,7 @@ use crate::{
     network::{
         layout::{Endpoint, Layout, Location},
         loopback::LoopbackBlock,
+        sizing::RowSummary,
     },
 };
 
@@ -46,7 +47,7 @@ pub(crate) struct Host {
     /// The aliases of nodes that must run on this host.
     #[serde(default)]
     nodes: Vec<String>,
-    /// This host's relative share of the other nodes, by channel count.
+    /// This host's relative share of the other nodes, by their expected traffic.
     #[serde(default = "get_default_weight")]
     weight: u32,
 }
@@ -99,6 +100,10 @@ impl Manifest {
         Ok(manifest)
     }
 
+    pub fn count_hosts(&self) -> usize {
+        self.hosts.len()
+    }
+
     pub fn find_host(&self, name: &str) -> Result<usize> {
         self.hosts
             .iter()
@@ -106,16 +111,21 @@ impl Manifest {
             .with_context(|| format!("the manifest has no host {name:?}"))
     }
 
-    /// Returns the indices of the hosts that observe the others, from different regions if possible.
+    /// Returns the indices of the hosts that observe the others, from different regions if possible. The first host is the first of them.
     pub(crate) fn list_observers(&self) -> Vec<usize> {
         let mut indices = Vec::from_iter(0..self.hosts.len());
-        indices.sort_by_key(|&index| self.hosts[index].region);
+        indices.sort_by_key(|&index| (self.hosts[index].region != self.hosts[0].region, self.hosts[index].region));
         let observer_count = MAX_OBSERVER_COUNT.min(indices.len());
         (0..observer_count).map(|position| indices[position * indices.len() / observer_count]).collect()
     }
 
     /// Gives each node and ledger replica of `scenario` a host. Every host computes the same placement.
     pub fn place_scenario(&self, scenario: &mut Scenario) -> Result<()> {
+        let rows = RowSummary::from_scenario(scenario);
+        self.place_processes(scenario, &rows)
+    }
+
+    fn place_processes(&self, scenario: &mut Scenario, rows: &RowSummary) -> Result<()> {
         let declared_count = self.hosts.iter().map(|host| usize::from(host.ledger_replicas)).sum();
         let options =
             NetworkOptions { ledger_replicas: Some(declared_count).filter(|count| *count > 0), ..Default::default() };
@@ -124,7 +134,7 @@ impl Manifest {
         let mut regions = scenario.placement.regions.clone();
         let host_regions = self.list_host_regions(scenario)?;
         let required_regions = regions.as_ref().filter(|_| host_regions.is_some());
-        let nodes = self.assign_nodes(&scenario.topology, required_regions)?;
+        let nodes = self.assign_nodes(&scenario.topology, rows, required_regions)?;
         let replicas = self.assign_replicas(replica_count, required_regions)?;
         if let Some((regions, host_regions)) = regions.as_mut().zip(host_regions) {
             regions.assignment.replicas = replicas.iter().map(|&host| host_regions[host as usize]).collect();
@@ -167,10 +177,15 @@ impl Manifest {
         Ok(assignment)
     }
 
-    fn assign_nodes(&self, topology: &Topology, regions: Option<&Regions>) -> Result<Vec<HostIndex>> {
+    fn assign_nodes(
+        &self,
+        topology: &Topology,
+        rows: &RowSummary,
+        regions: Option<&Regions>,
+    ) -> Result<Vec<HostIndex>> {
         let get_region = |node: usize| regions.map(|regions| regions.assignment.nodes[node]);
-        let degrees = topology.compute_degrees();
-        let (mut assignment, mut loads) = (vec![None; degrees.len()], vec![0; self.hosts.len()]);
+        let node_loads = rows.estimate_loads(topology);
+        let (mut assignment, mut loads) = (vec![None; node_loads.len()], vec![0.0; self.hosts.len()]);
         let aliases = AliasIndex::new(topology);
         for (host_index, Host { name, nodes, region, .. }) in self.hosts.iter().enumerate() {
             for alias in nodes {
@@ -181,15 +196,18 @@ impl Manifest {
                 {
                     bail!("host {name:?}: node {alias:?} is in region {node_region}, and the host is not");
                 }
-                loads[host_index] += degrees[node as usize];
+                loads[host_index] += node_loads[node as usize];
             }
         }
-        let mut unassigned_nodes: Vec<_> = (0..degrees.len()).filter(|&node| assignment[node].is_none()).collect();
-        unassigned_nodes.sort_by_key(|&node| std::cmp::Reverse(degrees[node]));
+        let mut unassigned_nodes: Vec<_> = (0..node_loads.len()).filter(|&node| assignment[node].is_none()).collect();
+        unassigned_nodes.sort_by(|&first, &second| node_loads[second].total_cmp(&node_loads[first]));
         for node in unassigned_nodes {
             let host_index = (self.list_hosts(get_region(node)))
                 .filter(|&index| self.hosts[index].weight > 0)
-                .min_by_key(|&index| ((loads[index] + degrees[node]) << 32) / u64::from(self.hosts[index].weight))
+                // The bits of positive numbers have the order of those numbers.
+                .min_by_key(|&index| {
+                    ((loads[index] + node_loads[node]) / f64::from(self.hosts[index].weight)).to_bits()
+                })
                 .with_context(|| {
                     let reason = match get_region(node) {
                         Some(region) => format!("no host has region {region} and a weight above 0"),
@@ -197,15 +215,20 @@ impl Manifest {
                     };
                     format!("node {:?} has no host, because {reason}", topology.aliases[node])
                 })?;
-            loads[host_index] += degrees[node];
+            loads[host_index] += node_loads[node];
             assignment[node] = Some(host_index);
         }
         Ok(assignment.into_iter().flatten().map(|index| index as HostIndex).collect())
     }
 
     /// Places `scenario`. Each node's API stays on loopback, because only the launcher of the same host uses it.
-    pub(crate) fn build_layout(&self, scenario: &mut Scenario, local_host_index: usize) -> Result<Layout> {
-        self.place_scenario(scenario)?;
+    pub(crate) fn build_layout(
+        &self,
+        scenario: &mut Scenario,
+        rows: &RowSummary,
+        local_host_index: usize,
+    ) -> Result<Layout> {
+        self.place_processes(scenario, rows)?;
         let hosts = scenario.placement.hosts.as_ref().expect("the scenario was just placed");
         let mut port_offsets = vec![0; self.hosts.len()];
         let mut allocate_endpoint = |host_index: usize| {
@@ -264,7 +287,7 @@ impl Manifest {
 #[cfg(test)]
 mod tests {
     use sablewire_proto::{Msat, Scid};
-    use sablewire_scenario::Channel;
+    use sablewire_scenario::{Channel, Payment};
 
     use super::*;
     use crate::cluster::build_ring_topology;
@@ -277,8 +300,22 @@ mod tests {
         Scenario { topology: build_ring_topology(9), placement, ..Scenario::default() }
     }
 
+    fn build_layout(manifest_text: &str, mut scenario: Scenario, host_index: usize) -> Result<Layout> {
+        let rows = RowSummary::from_scenario(&scenario);
+        Manifest::parse(manifest_text)?.build_layout(&mut scenario, &rows, host_index)
+    }
+
     fn build_ring_layout(manifest_text: &str) -> Result<Layout> {
-        Manifest::parse(manifest_text)?.build_layout(&mut build_ring_scenario(manifest_text.contains("region")), 0)
+        build_layout(manifest_text, build_ring_scenario(manifest_text.contains("region")), 0)
+    }
+
+    #[test]
+    fn busy_sender_gets_a_host_of_its_own() {
+        let payments = (0..90).map(|index| Payment { sender: 4, receiver: index % 9, ..Payment::default() }).collect();
+        let scenario = Scenario { payments, ..build_ring_scenario(false) };
+        let layout = build_layout("host = [{name='a'}, {name='b'}, {name='c'}]", scenario, 0).unwrap();
+        let local_nodes = (0..9).filter(|&node| layout.is_local(&layout.nodes[node]));
+        assert_eq!(Vec::from_iter(local_nodes), [4]);
     }
 
     #[test]
@@ -310,8 +347,8 @@ mod tests {
 
     #[test]
     fn each_standby_is_on_another_host_and_has_ports_of_its_own() {
-        let manifest = Manifest::parse("host = [{name='a'}, {name='b'}, {name='c'}]").unwrap();
-        let mut layout = manifest.build_layout(&mut build_ring_scenario(false), 0).unwrap();
+        let text = "host = [{name='a'}, {name='b'}, {name='c'}]";
+        let (manifest, mut layout) = (Manifest::parse(text).unwrap(), build_ring_layout(text).unwrap());
         manifest.assign_standbys(&mut layout).unwrap();
         let mut addresses = HashSet::from([&layout.replicas[0].public.address, &layout.replicas[0].internal.address]);
         for (node, (standby, relay)) in layout.nodes.iter().zip(&layout.standbys) {
@@ -333,10 +370,8 @@ mod tests {
         };
         let aliases = (0..70_000).map(|node| format!("n{node}")).collect();
         let topology = Topology { aliases, channels: (0..35_000).map(create_channel).collect() };
-        let layout = Manifest::parse("host = [{name='a'}, {name='b'}]")
-            .unwrap()
-            .build_layout(&mut Scenario { topology, ..Scenario::default() }, 1)
-            .unwrap();
+        let layout =
+            build_layout("host = [{name='a'}, {name='b'}]", Scenario { topology, ..Scenario::default() }, 1).unwrap();
         let local_nodes = layout.nodes.iter().filter(|node| layout.is_local(node));
         let addresses: HashSet<_> = local_nodes.map(|node| node.internal.listen_address).collect();
         assert_eq!([addresses.len(), layout.count_max_nodes_per_host()], [35_000; 2]);

@@ -68,6 +68,8 @@ struct ObservedHost {
     progress: Progress,
     process_id: Option<u64>,
     reported_ms: u64,
+    /// The run has started without it.
+    is_missing: bool,
 }
 
 pub struct Observer {
@@ -85,6 +87,10 @@ impl Observer {
         Self { hosts, host_timeout_ms, silences: Vec::new(), last_report_ms: 0, running_since_ms: 0 }
     }
 
+    pub fn mark_missing(&mut self, host: HostIndex) {
+        self.hosts[host as usize].is_missing = true;
+    }
+
     /// Returns `None` for an unknown host.
     pub fn record_report(&mut self, report: ProgressReport, now_ms: u64) -> Option<Verdict> {
         let host = self.hosts.get_mut(report.host_index)?;
@@ -99,13 +105,14 @@ impl Observer {
                 is_killed,
             });
         }
-        *host = ObservedHost { progress: report.progress, process_id: Some(report.process_id), reported_ms: now_ms };
+        (host.progress, host.process_id, host.reported_ms) = (report.progress, Some(report.process_id), now_ms);
         Some(self.compute_verdict(now_ms))
     }
 
     fn is_lost(&self, host: &ObservedHost, now_ms: u64) -> bool {
-        host.progress.stage < HostStage::Done
-            && now_ms > host.reported_ms.max(self.running_since_ms) + self.host_timeout_ms
+        host.is_missing
+            || (host.progress.stage < HostStage::Done
+                && now_ms > host.reported_ms.max(self.running_since_ms) + self.host_timeout_ms)
     }
 
     /// The nodes are read one after another, so only a time at which all hosts were idle proves that no HTLC was missed.
@@ -142,6 +149,18 @@ impl Observer {
             silences: self.silences.iter().cloned().chain(lost_hosts.iter().map(build_silence)).collect(),
             lost_hosts,
         }
+    }
+}
+
+impl Observations {
+    /// Adds the hosts that `later` has lost. Returns whether there were any.
+    pub fn add_lost_hosts(&mut self, later: Self) -> bool {
+        let hosts = Vec::from_iter(later.lost_hosts.into_iter().filter(|host| !self.lost_hosts.contains(host)));
+        let find_last_silence =
+            |host: &HostIndex| later.silences.iter().rfind(|silence| silence.host == *host).cloned();
+        self.silences.extend(hosts.iter().filter_map(find_last_silence));
+        self.lost_hosts.extend(&hosts);
+        !hosts.is_empty()
     }
 }
 

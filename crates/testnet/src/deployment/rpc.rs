@@ -44,6 +44,15 @@ pub enum Request {
     ObtainInvoice {
         row_index: usize,
     },
+    StoreRecords {
+        host_index: usize,
+        offset: u64,
+        bytes: Vec<u8>,
+    },
+    CompleteRecords {
+        host_index: usize,
+        length: u64,
+    },
 }
 
 /// The encoded response, or why the connection has ended.

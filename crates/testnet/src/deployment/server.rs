@@ -10,13 +10,14 @@ use sablewire_transport::{Connection, Transport};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::mpsc,
-    task::JoinSet,
+    task::{JoinSet, spawn_blocking},
     time::sleep,
 };
 
 use super::{
     observer::{Observer, ProgressReport, Verdict},
     rpc::{Request, serve_requests},
+    upload::RecordStore,
 };
 use crate::run::{clock::ScenarioClock, load::InvoiceIssuer};
 
@@ -32,6 +33,7 @@ pub struct Server {
     pub run: OnceLock<(u64, ScenarioClock)>,
     /// Only the observers get reports.
     pub observer: Mutex<Observer>,
+    pub records: RecordStore,
 }
 
 impl Server {
@@ -84,6 +86,12 @@ impl Server {
                 }
                 Request::ObtainInvoice { row_index } => {
                     borsh::to_vec(&server.issuer.obtain_invoice(server.issuer.find_row(row_index)?).await)
+                }
+                Request::StoreRecords { host_index, offset, bytes } => borsh::to_vec(
+                    &spawn_blocking(move || server.records.write_chunk(host_index, offset, &bytes)).await??,
+                ),
+                Request::CompleteRecords { host_index, length } => {
+                    borsh::to_vec(&spawn_blocking(move || server.records.complete_file(host_index, length)).await??)
                 }
             }?)
         }

@@ -39,6 +39,8 @@ use crate::progress::create_progress_bar;
 
 /// The longest time for a daemon to start, or to answer a query.
 pub const RESPONSE_TIMEOUT: Duration = Duration::from_secs(180);
+/// The longest time for all channels to become usable.
+pub const READINESS_TIMEOUT: Duration = Duration::from_secs(90);
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const POLLS_PER_WAIT: u32 = 20;
 const MAX_CONCURRENT_QUERY_COUNT: usize = 64;
@@ -126,8 +128,7 @@ impl LocalNode {
         }
     }
 
-    /// Polls the API until it answers with a value for which `condition` holds. The interval grows with the wait,
-    /// so that the polls do not slow down a busy machine further.
+    /// Polls the API until it answers with a value for which `condition` holds.
     pub async fn wait_until(
         &self,
         condition: fn(&NodeInfo) -> bool,
@@ -138,17 +139,23 @@ impl LocalNode {
         while Instant::now() < deadline {
             match timeout_at(deadline, self.client.get_info()).await {
                 Ok(Ok(info)) if condition(&info) => return Ok(()),
-                Ok(Ok(NodeInfo { is_synced, active_channel_count, channel_count, .. })) => {
-                    last_state =
-                        format!("is_synced {is_synced}, {active_channel_count} of {channel_count} channels active");
-                }
+                Ok(Ok(info)) => last_state = describe_readiness(&info),
                 Ok(Err(error)) => last_state = error.to_string(),
                 Err(_) => break,
             }
-            sleep(interval.max(start_time.elapsed() / POLLS_PER_WAIT)).await;
+            sleep(compute_poll_interval(interval, start_time)).await;
         }
         bail!("{} did not become ready: {last_state}", self.daemon.process.name())
     }
+}
+
+/// The interval grows with the wait since `start_time`, so that the polls do not slow down a busy machine further.
+pub fn compute_poll_interval(min_interval: Duration, start_time: Instant) -> Duration {
+    min_interval.max(start_time.elapsed() / POLLS_PER_WAIT)
+}
+
+pub fn describe_readiness(NodeInfo { is_synced, active_channel_count, channel_count, .. }: &NodeInfo) -> String {
+    format!("is_synced {is_synced}, {active_channel_count} of {channel_count} channels active")
 }
 
 pub fn is_usable(info: &NodeInfo) -> bool {
@@ -190,7 +197,7 @@ impl Network {
     /// Starts this host's daemons and waits until all their channels are usable. The ledger stays at tick 0.
     pub async fn start(&self) -> Result<()> {
         self.start_daemons().await?;
-        let deadline = Instant::now() + RESPONSE_TIMEOUT / 2;
+        let deadline = Instant::now() + READINESS_TIMEOUT;
         let wait_for_channels =
             |node: Arc<LocalNode>| async move { node.wait_until(is_usable, READINESS_POLL_INTERVAL, deadline).await };
         self.query_local_nodes("Connecting peers", wait_for_channels).await.map(drop)

@@ -41,6 +41,8 @@ const MIN_CROWDED_NODE_COUNT: usize = 8000;
 const CROWDED_NICE_INCREMENT: i32 = 19;
 /// The replicas share their disk with those nodes.
 const CROWDED_ELECTION_TIMEOUT_MS: u32 = 2000;
+/// A follower gets one append for each round trip, and a lost packet takes two more.
+const ELECTION_ROUND_TRIP_COUNT: u32 = 3;
 const SPARE_DESCRIPTOR_COUNT: usize = 512;
 
 struct Provisioner<'a> {
@@ -217,8 +219,15 @@ impl Provisioner<'_> {
             let addresses = self.links.route_replica(replica_index)?;
             let listen_address = locations[replica_index].internal.listen_address;
             let mut replication = ReplicationConfig::new(listen_address, addresses, replica_index);
+            let round_trips_ms = self.scenario.placement.regions.iter().flat_map(|regions| {
+                let replicas = &regions.assignment.replicas;
+                replicas.iter().flat_map(move |&first| {
+                    replicas.iter().map(move |&second| regions.get_round_trip_ms(first, second))
+                })
+            });
+            replication.election_timeout_ms += ELECTION_ROUND_TRIP_COUNT * round_trips_ms.fold(0, u64::max) as u32;
             if self.layout.count_max_nodes_per_host() >= MIN_CROWDED_NODE_COUNT {
-                replication.election_timeout_ms = CROWDED_ELECTION_TIMEOUT_MS;
+                replication.election_timeout_ms = replication.election_timeout_ms.max(CROWDED_ELECTION_TIMEOUT_MS);
             }
             config.replication = Some(replication);
         }

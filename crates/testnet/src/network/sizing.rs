@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
-use sablewire_scenario::{Payment, Scenario};
+use sablewire_scenario::{FileError, Payment, PaymentFile, Scenario, Topology};
 
 use super::layout::Layout;
 
@@ -11,8 +11,6 @@ const HISTORY_BUDGET_MIB: f64 = 1024.0;
 /// Finding a route and building an onion, relative to one forward.
 const SENDER_COST: f64 = 2.5;
 const FORWARDS_PER_ROUTE: f64 = 3.0;
-/// Shortest paths favour a node more than in proportion to its channel count.
-const DEGREE_EXPONENT: f64 = 1.5;
 /// The load, in forwards per second, on each core or on the disk that justifies one millisecond of batching.
 const CORE_LOAD_PER_BATCH_MS: f64 = 100.0;
 const DISK_LOAD_PER_BATCH_MS: f64 = 1500.0;
@@ -66,7 +64,17 @@ impl RowSummary {
         summary
     }
 
-    pub fn add_row(&mut self, payment: &Payment) {
+    /// `scenario` has no rows yet.
+    pub fn read_file(scenario: &Scenario, file: &PaymentFile) -> Result<Self, FileError> {
+        let mut summary = Self::from_scenario(scenario);
+        file.visit_rows(scenario, |payment: Payment| {
+            summary.add_row(&payment);
+            Ok(())
+        })?;
+        Ok(summary)
+    }
+
+    fn add_row(&mut self, payment: &Payment) {
         self.row_count += 1;
         *self.row_counts_by_second.entry(payment.time_ms / 1000).or_default() += 1;
         self.row_counts[payment.sender as usize] += 1;
@@ -80,27 +88,24 @@ impl RowSummary {
         }
     }
 
+    /// Returns each node's work in forwards. It uses only exact operations, so that every host gets the same values.
+    pub fn estimate_loads(&self, topology: &Topology) -> Vec<f64> {
+        // Shortest paths favour a node more than in proportion to its channel count.
+        let compute_weight = |degree: u64| degree as f64 * (degree as f64).sqrt();
+        let weights: Vec<_> = topology.compute_degrees().into_iter().map(compute_weight).collect();
+        let forwards_per_weight = self.unrouted_forward_count / weights.iter().sum::<f64>();
+        self.loads.iter().zip(weights).map(|(load, weight)| load + forwards_per_weight * weight).collect()
+    }
+
     /// Returns the share of the rows that starts in the busiest second.
     fn compute_peak_share(&self) -> f64 {
         self.row_counts_by_second.values().max().map_or(0.0, |&count| count as f64 / self.row_count as f64)
     }
 }
 
-/// Returns each local node's work in forwards.
-fn estimate_loads(scenario: &Scenario, rows: &RowSummary, layout: &Layout) -> Vec<f64> {
-    let mut loads = rows.loads.clone();
-    let weights: Vec<_> =
-        scenario.topology.compute_degrees().into_iter().map(|degree| (degree as f64).powf(DEGREE_EXPONENT)).collect();
-    let total_weight: f64 = weights.iter().sum();
-    for ((load, weight), location) in loads.iter_mut().zip(weights).zip(&layout.nodes) {
-        let forward_count = rows.unrouted_forward_count * weight / total_weight;
-        *load = if layout.is_local(location) { *load + forward_count } else { 0.0 };
-    }
-    loads
-}
-
 pub fn compute_node_sizes(scenario: &Scenario, rows: &RowSummary, layout: &Layout, core_count: usize) -> Vec<NodeSize> {
-    let loads = estimate_loads(scenario, rows, layout);
+    let loads = rows.estimate_loads(&scenario.topology).into_iter().zip(&layout.nodes);
+    let loads: Vec<_> = loads.map(|(load, location)| if layout.is_local(location) { load } else { 0.0 }).collect();
     let total_load: f64 = loads.iter().sum();
     let batch_interval_ms = choose_batch_interval_ms(total_load * rows.compute_peak_share(), core_count);
     let compute_size = |(load, row_count): (f64, usize)| {

@@ -17,7 +17,7 @@ use sablewire_audit::{
 };
 use sablewire_report::{Report, write_output_with_rows};
 use sablewire_scenario::{
-    FaultTarget, HostIndex, Placement, Scenario,
+    Fault, FaultAction, FaultTarget, HostIndex, Placement, Scenario,
     files::table::{escape_formula, write_table},
 };
 use serde::{Deserialize, Serialize};
@@ -27,7 +27,7 @@ use super::{
 };
 use crate::deployment::observer::{Observations, find_unscheduled_faults};
 
-const HOST_FILE_NAME: &str = "host.json";
+pub(crate) const HOST_FILE_NAME: &str = "host.json";
 const RECOVERY_COLUMNS: [&str; 5] = ["time_ms", "node", "action", "api_ready_ms", "channels_active_ms"];
 
 /// Everything that one host observed.
@@ -120,10 +120,11 @@ impl HostRecords {
 }
 
 /// Combines the records of a run on several hosts, audits them, and writes `output_directory`. Only those of a host that the
-/// others have lost may be missing.
+/// others have lost may be missing. A silence without a restart counts as a fault only on one of `faulty_hosts`.
 pub fn merge_hosts(
     scenario_directory: &Path,
     host_directories: &[PathBuf],
+    faulty_hosts: &[String],
     output_directory: &Path,
 ) -> Result<RunOutput> {
     let (mut scenario, payment_file) = Scenario::open(scenario_directory)?;
@@ -168,6 +169,18 @@ pub fn merge_hosts(
     faults.retain(|fault| {
         scenario.placement.contains_replica(fault.target) || !scenario.placement.list_nodes(fault.target).is_empty()
     });
+    let find_host = |name: &String| {
+        let index = scenario.placement.host_names.iter().position(|host_name| host_name == name);
+        index
+            .map(|index| FaultTarget::Host(index as HostIndex))
+            .with_context(|| format!("--faulty-hosts: the run has no host {name:?}"))
+    };
+    let faulty_hosts = faulty_hosts.iter().map(find_host).collect::<Result<HashSet<_>>>()?;
+    let silences =
+        faults.extract_if(.., |fault| fault.action != FaultAction::Kill && !faulty_hosts.contains(&fault.target));
+    let get_name = |fault: Fault| scenario.format_fault_target(fault.target).split_off("host:".len());
+    hosts[0].run.silent_hosts = silences.map(get_name).collect();
+    hosts[0].run.silent_hosts.dedup();
     for fault in &mut faults {
         let (time_ms, end_ms) = (fault.time_ms.min(scenario.compute_max_time_ms()), fault.compute_end_ms());
         (fault.time_ms, fault.duration_ms) = (time_ms, end_ms - time_ms);

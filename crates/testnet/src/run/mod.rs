@@ -8,6 +8,7 @@ mod faults;
 pub mod load;
 pub mod merge;
 mod profiler;
+mod readiness;
 pub(crate) mod records;
 pub(crate) mod restarts;
 mod row_table;
@@ -18,7 +19,7 @@ mod standby_faults;
 mod traces;
 mod workload;
 
-use std::{io::Write, mem, path::PathBuf, sync::Arc, time::Duration};
+use std::{fs, io::Write, mem, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use sablewire_audit::{RunInfo, RunMode, Stage};
@@ -36,8 +37,9 @@ use self::{
     fault_schedule::FaultSchedule,
     faults::{back_up_disks, inject_faults},
     load::{InvoiceIssuer, LoadGenerator, LoadProgress},
-    merge::{HostRecords, combine_records, remove_reports},
+    merge::{HOST_FILE_NAME, HostRecords, combine_records, remove_reports},
     profiler::Profiler,
+    readiness::wait_for_all_hosts,
     records::{read_ledger, read_local_records, watch_invoices},
     restarts::{PlannedRestart, restart_nodes},
     run_state::RunState,
@@ -47,10 +49,14 @@ use self::{
 };
 use crate::{
     Deployment, NetworkOptions, RunOutput, TestnetError,
-    deployment::{Barrier, HostGroup, observer::HostStage},
+    deployment::{Barrier, HostGroup, RecordStore, Vote, observer::HostStage},
     network::{
-        LocalNode, Network, RESPONSE_TIMEOUT, directory::NetworkDirectory, layout::Layout, provision::provision_host,
-        sizing::count_cores, usage::measure_disk_bytes,
+        LocalNode, Network, RESPONSE_TIMEOUT,
+        directory::NetworkDirectory,
+        layout::Layout,
+        provision::provision_host,
+        sizing::{RowSummary, count_cores},
+        usage::measure_disk_bytes,
     },
     progress::create_progress_bar,
 };
@@ -116,14 +122,19 @@ impl Run {
         let workload = Arc::new(Workload::from_scenario(Arc::clone(&self.scenario)));
         let network = self.create_network(&workload, layout, false).map_err(TestnetError::InvalidInput)?;
         let launch = Launch { workload, network, start_time, deployment: None, resumed_state: None };
-        let records = self.supervise_launch(launch).await?;
+        let (records, _) = self.supervise_launch(launch).await?;
         Ok(spawn_blocking(move || combine_records(&self.scenario, vec![records], None, &self.output_directory))
             .await??)
     }
 
     /// Plays one host's share of the scenario, whose rows are in `payments`, and writes `host.json`. If the other hosts still
-    /// play the run that the output directory belongs to, it resumes that run.
-    pub async fn execute_host(mut self, deployment: &Deployment, payments: &PaymentFile) -> Result<(), TestnetError> {
+    /// play the run that the output directory belongs to, it resumes that run. On the host that has collected
+    /// the records, it returns the directories to merge.
+    pub async fn execute_host(
+        mut self,
+        deployment: &Deployment,
+        payments: &PaymentFile,
+    ) -> Result<Option<Vec<PathBuf>>, TestnetError> {
         let start_time = Instant::now();
         let (workload, layout, fingerprint) =
             self.read_share(deployment, payments).map_err(TestnetError::InvalidInput)?;
@@ -140,7 +151,16 @@ impl Run {
             deployment: Some((deployment, fingerprint)),
             resumed_state,
         };
-        Ok(self.supervise_launch(launch).await.map(drop)?)
+        let (_, is_collector) = self.supervise_launch(launch).await?;
+        let list_directories = || {
+            let directories = self.locate_record_store().list_host_directories(deployment.manifest.hosts.len());
+            [directories, vec![self.output_directory.clone()]].concat()
+        };
+        Ok(is_collector.then(list_directories))
+    }
+
+    fn locate_record_store(&self) -> RecordStore {
+        RecordStore { directory: NetworkDirectory::get_path(&self.output_directory).join("records") }
     }
 
     /// Also returns a digest that differs between hosts whose inputs differ.
@@ -151,14 +171,16 @@ impl Run {
     ) -> Result<(Workload, Layout, blake3::Hash)> {
         let (mut scenario, options) = (Arc::unwrap_or_clone(mem::take(&mut self.scenario)), &self.options);
         ensure!(options.ledger_replicas.is_none(), "the manifest sets the replicas, so omit --ledger-replicas");
-        let Deployment { manifest, host_index, host_timeout } = deployment;
-        let mut layout = manifest.build_layout(&mut scenario, *host_index)?;
+        let Deployment { manifest, host_index, host_timeout, max_missing_host_count, collects_records } = deployment;
+        let summary = RowSummary::read_file(&scenario, payments)?;
+        let mut layout = manifest.build_layout(&mut scenario, &summary, *host_index)?;
         if options.standby {
             manifest.assign_standbys(&mut layout)?;
         }
         let mut hasher = blake3::Hasher::new();
         write!(hasher, "{manifest:?}{options:?}{host_timeout:?}{:?}{scenario:?}", self.drain_timeout)?;
-        let (workload, row_hash) = Workload::read_local_rows(scenario, payments, &layout)?;
+        write!(hasher, "{max_missing_host_count} {collects_records}")?;
+        let (workload, row_hash) = Workload::read_local_rows(scenario, payments, summary, &layout)?;
         self.scenario = Arc::clone(&workload.scenario);
         Ok((workload, layout, hasher.update(&row_hash.to_le_bytes()).finalize()))
     }
@@ -171,7 +193,8 @@ impl Run {
         Ok(Arc::new(network))
     }
 
-    async fn supervise_launch(&self, launch: Launch<'_>) -> Result<HostRecords> {
+    /// Also returns whether this host has collected the records of the others.
+    async fn supervise_launch(&self, launch: Launch<'_>) -> Result<(HostRecords, bool)> {
         let records = launch.network.supervise(self.play_scenario(&launch)).await;
         launch.network.stop();
         records
@@ -186,9 +209,11 @@ impl Run {
         let issuer = InvoiceIssuer::new(Arc::clone(workload), Arc::clone(network));
         let (mut hosts, mut barrier) = (None, Barrier::default());
         if let Some((deployment, fingerprint)) = &launch.deployment {
-            let group;
+            let (group, records, is_resumed);
+            (records, is_resumed) = (self.locate_record_store(), launch.resumed_state.is_some());
             (group, barrier) =
-                HostGroup::join(deployment, fingerprint, Arc::clone(&issuer), launch.resumed_state.is_some()).await?;
+                HostGroup::join(deployment, fingerprint, &network.layout, Arc::clone(&issuer), records, is_resumed)
+                    .await?;
             hosts = Some(Arc::new(group));
         }
         Ok((LoadGenerator::new(Arc::clone(workload), Arc::clone(network), hosts.clone(), issuer), hosts, barrier))
@@ -210,9 +235,13 @@ impl Run {
     ) -> Result<Session> {
         let (network, schedule) = (&launch.network, self.build_schedule(launch));
         let (generator, hosts, mut barrier) = self.create_generator(launch).await?;
-        network.start().await?;
-        profiler.record_readiness();
-        barrier.wait_for_all().await?;
+        if let Some((deployment, _)) = launch.deployment {
+            network.start_daemons().await?;
+            wait_for_all_hosts(network, &mut barrier, deployment.max_missing_host_count > 0, profiler).await?;
+        } else {
+            network.start().await?;
+            profiler.record_readiness();
+        }
         let startup_ms = launch.start_time.elapsed().as_millis() as u64;
         back_up_disks(network, &schedule).await?;
         generator.prepare_rows(&mut barrier).await?;
@@ -223,10 +252,11 @@ impl Run {
         if network.layout.host_index == 0 {
             network.ledger.start_clock().await?;
         }
-        let run_id = barrier.exchange_maximum(rand::random()).await?;
+        let run_id = barrier.exchange_votes(Vote { value: rand::random(), ..Vote::default() }).await?.max_value;
         let clock = ScenarioClock::start();
         let state = RunState { run_id, origin: clock.get_origin(), startup_ms };
-        if hosts.is_some() {
+        if let Some(hosts) = &hosts {
+            hosts.set_missing_hosts(barrier.get_missing_hosts());
             state.write(&self.output_directory)?;
         }
         Ok(Session { state, clock, hosts, generator, schedule })
@@ -255,7 +285,7 @@ impl Run {
         Ok(Session { state, clock, hosts, generator, schedule })
     }
 
-    async fn play_scenario(&self, launch: &Launch<'_>) -> Result<HostRecords> {
+    async fn play_scenario(&self, launch: &Launch<'_>) -> Result<(HostRecords, bool)> {
         let (scenario, network, duration_ms) = (&self.scenario, &launch.network, launch.workload.duration_ms);
         let deployment = launch.deployment.map(|(deployment, _)| deployment);
         let profiler = Profiler::start(scenario, network, deployment, launch.start_time)?;
@@ -307,7 +337,7 @@ impl Run {
             }
             ledger => ledger.transpose()?,
         };
-        let records = HostRecords {
+        let mut records = HostRecords {
             run_id: state.run_id,
             host_index: network.layout.host_index,
             host_count: deployment.map_or(1, |deployment| deployment.manifest.hosts.len()),
@@ -330,16 +360,39 @@ impl Run {
                 requested_closes: self.force_closes.iter().map(|close| close.scid).collect(),
                 stale_periods,
                 unscheduled_fault_count: 0,
+                silent_hosts: Vec::new(),
                 lost_hosts: Vec::new(),
                 disk_bytes: Some(measure_disk_bytes(&network.directory.path)),
             },
         };
-        if hosts.is_some() {
+        let mut is_collector = false;
+        if let Some((hosts, deployment)) = hosts.zip(deployment) {
+            self.publish_records(&mut records, hosts, deployment.collects_records, clock).await?;
+            is_collector = deployment.collects_records && hosts.find_collector() == Some(deployment.host_index);
+        }
+        Ok((records, is_collector))
+    }
+
+    /// Writes `host.json`, and waits for the other hosts, since the ledger must run until the observers have read it.
+    async fn publish_records(
+        &self,
+        records: &mut HostRecords,
+        hosts: &HostGroup,
+        should_upload: bool,
+        clock: ScenarioClock,
+    ) -> Result<()> {
+        records.write(&self.output_directory)?;
+        if should_upload
+            && let Err(error) = hosts.upload_records(&fs::read(self.output_directory.join(HOST_FILE_NAME))?).await
+        {
+            crate::print_diagnostic(format_args!("warning: cannot upload {HOST_FILE_NAME}: {error:#}"));
+        }
+        hosts.wait_for_stage(HostStage::Done).await;
+        let observations = records.observations.as_mut().zip(hosts.list_observations(clock));
+        if observations.is_some_and(|(recorded, later)| recorded.add_lost_hosts(later)) {
             records.write(&self.output_directory)?;
         }
-        // The ledger must run until the observers have read it.
-        wait_for_stage(HostStage::Done).await;
-        Ok(records)
+        Ok(())
     }
 
     async fn request_force_closes(&self, network: &Network, clock: ScenarioClock) -> Result<()> {

@@ -30,20 +30,20 @@ impl Workload {
     pub fn read_local_rows(
         mut scenario: Scenario,
         file: &PaymentFile,
+        summary: RowSummary,
         layout: &Layout,
     ) -> Result<(Self, u64), FileError> {
         let (mut payments, mut row_indices) = (Vec::new(), Vec::new());
-        let (mut summary, mut duration_ms) = (RowSummary::from_scenario(&scenario), scenario.compute_duration_ms());
+        let (mut row_index, mut duration_ms) = (0, scenario.compute_duration_ms());
         let mut hasher = foldhash::quality::FixedState::default().build_hasher();
         file.visit_rows(&scenario, |payment: Payment| {
-            let row_index = summary.row_count;
-            summary.add_row(&payment);
             payment.hash(&mut hasher);
             duration_ms = duration_ms.max(payment.time_ms + 1);
             if [payment.sender, payment.receiver].iter().any(|&node| layout.is_local(&layout.nodes[node as usize])) {
                 payments.push(payment);
                 row_indices.push(row_index);
             }
+            row_index += 1;
             Ok(())
         })?;
         (scenario.payments, scenario.omitted_rows_end_ms) = (payments, duration_ms);
