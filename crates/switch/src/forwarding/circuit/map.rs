@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_admission::{UnsettledCounts, UnsettledHtlcs};
-use sablewire_proto::{CircuitTag, HtlcId, LockHash, Msat, Scid, Tick, proof::HashLock};
+use sablewire_proto::{CircuitTag, LockHash, Msat, Scid, Tick, proof::HashLock};
 
 use super::htlc::{
     HtlcKey, HtlcRef, IncomingHtlc, IncomingState, OutgoingHtlc, OutgoingState, Placement, RegistryProgress,
     ReleaseDelay, Source, Successor,
 };
+use super::table::{HtlcTable, mark_unsaved};
 use crate::runtime::clear_buffer;
 
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -37,8 +38,8 @@ pub(crate) struct Counters {
 
 #[derive(Default)]
 struct ChannelHtlcs {
-    incoming: foldhash::HashMap<HtlcId, Box<IncomingHtlc>>,
-    outgoing: foldhash::HashMap<HtlcId, Box<OutgoingHtlc>>,
+    incoming: HtlcTable<IncomingHtlc>,
+    outgoing: HtlcTable<OutgoingHtlc>,
     counters: Counters,
     unsettled_htlcs: UnsettledHtlcs,
 }
@@ -60,7 +61,8 @@ pub(crate) struct CircuitMap {
     /// A peer can create any number of these with one lock, so no event of one of them may visit the others.
     incoming_indices: IncomingIndices,
     outgoing_orphans: OrphanIndex,
-    changed: Vec<(HtlcRef, Extent)>,
+    /// In the order of their first unsaved changes.
+    changed: Vec<HtlcRef>,
 }
 
 /// How much of an HTLC's record has changed since the last WAL record.
@@ -165,17 +167,8 @@ impl Change {
     }
 }
 
-fn list_by_id<T>(scid: Scid, htlcs: &foldhash::HashMap<HtlcId, Box<T>>) -> Vec<(HtlcKey, &T)> {
-    let mut entries: Vec<_> = htlcs.iter().map(|(&id, htlc)| (HtlcKey { scid, id }, &**htlc)).collect();
-    entries.sort_unstable_by_key(|(key, _)| key.id);
-    entries
-}
-
-fn record_change(changed: &mut Vec<(HtlcRef, Extent)>, htlc: HtlcRef, extent: Extent) {
-    match changed.last_mut() {
-        Some((last_htlc, last_extent)) if *last_htlc == htlc => *last_extent = extent.min(*last_extent),
-        _ => changed.push((htlc, extent)),
-    }
+fn list_by_id<T>(scid: Scid, htlcs: &HtlcTable<T>) -> impl Iterator<Item = (HtlcKey, &T)> {
+    htlcs.iter().map(move |(id, htlc)| (HtlcKey { scid, id }, htlc))
 }
 
 fn find_in_index(index: &OrphanIndex, hash: LockHash) -> impl Iterator<Item = (Tick, HtlcKey)> {
@@ -196,11 +189,11 @@ impl CircuitMap {
     }
 
     pub fn get_incoming(&self, key: HtlcKey) -> Option<&IncomingHtlc> {
-        self.channels.get(&key.scid)?.incoming.get(&key.id).map(Box::as_ref)
+        self.channels.get(&key.scid)?.incoming.get(key.id)
     }
 
     pub fn get_outgoing(&self, key: HtlcKey) -> Option<&OutgoingHtlc> {
-        self.channels.get(&key.scid)?.outgoing.get(&key.id).map(Box::as_ref)
+        self.channels.get(&key.scid)?.outgoing.get(key.id)
     }
 
     /// Returns the outgoing HTLC that the incoming HTLC `key` still pays for.
@@ -265,24 +258,24 @@ impl CircuitMap {
     }
 
     /// Inserts, replaces or removes an incoming HTLC, and returns the previous one.
-    pub fn replace_incoming(&mut self, key: HtlcKey, incoming: Option<IncomingHtlc>) -> Option<Box<IncomingHtlc>> {
-        record_change(&mut self.changed, HtlcRef::Incoming(key), Extent::Whole);
+    pub fn replace_incoming(&mut self, key: HtlcKey, incoming: Option<IncomingHtlc>) -> Option<IncomingHtlc> {
         let channel = self.channels.entry(key.scid).or_default();
-        let previous = channel.incoming.remove(&key.id);
+        let (previous, was_changed) = channel.incoming.remove(key.id).unzip();
+        self.changed.extend((was_changed != Some(true)).then_some(HtlcRef::Incoming(key)));
         if let Some(previous) = &previous {
             Change::Remove.count_incoming(&mut channel.counters, &mut self.incoming_indices, key, previous);
         }
         if let Some(incoming) = incoming {
             Change::Add.count_incoming(&mut channel.counters, &mut self.incoming_indices, key, &incoming);
-            channel.incoming.insert(key.id, Box::new(incoming));
+            channel.incoming.insert(key.id, incoming);
         }
         previous
     }
 
-    pub fn replace_outgoing(&mut self, key: HtlcKey, outgoing: Option<OutgoingHtlc>) -> Option<Box<OutgoingHtlc>> {
-        record_change(&mut self.changed, HtlcRef::Outgoing(key), Extent::Whole);
+    pub fn replace_outgoing(&mut self, key: HtlcKey, outgoing: Option<OutgoingHtlc>) -> Option<OutgoingHtlc> {
         let channel = self.channels.entry(key.scid).or_default();
-        let previous = channel.outgoing.remove(&key.id);
+        let (previous, was_changed) = channel.outgoing.remove(key.id).unzip();
+        self.changed.extend((was_changed != Some(true)).then_some(HtlcRef::Outgoing(key)));
         if let Some(previous) = &previous {
             Change::Remove.count_outgoing(
                 &mut channel.counters,
@@ -300,27 +293,27 @@ impl CircuitMap {
                 key,
                 &outgoing,
             );
-            channel.outgoing.insert(key.id, Box::new(outgoing));
+            channel.outgoing.insert(key.id, outgoing);
         }
         previous
     }
 
     pub fn update_incoming<R>(&mut self, key: HtlcKey, update: impl FnOnce(&mut IncomingHtlc) -> R) -> Option<R> {
         let channel = self.channels.get_mut(&key.scid)?;
-        let incoming = channel.incoming.get_mut(&key.id)?;
+        let (incoming, unsaved_extent) = channel.incoming.get_mut(key.id)?;
 
         Change::Remove.count_incoming(&mut channel.counters, &mut self.incoming_indices, key, incoming);
         let base = incoming.get_base();
         let result = update(incoming);
         let extent = if incoming.get_base() == base { Extent::Delta } else { Extent::Whole };
-        record_change(&mut self.changed, HtlcRef::Incoming(key), extent);
+        self.changed.extend(mark_unsaved(unsaved_extent, extent).then_some(HtlcRef::Incoming(key)));
         Change::Add.count_incoming(&mut channel.counters, &mut self.incoming_indices, key, incoming);
         Some(result)
     }
 
     pub fn update_outgoing<R>(&mut self, key: HtlcKey, update: impl FnOnce(&mut OutgoingHtlc) -> R) -> Option<R> {
         let channel = self.channels.get_mut(&key.scid)?;
-        let outgoing = channel.outgoing.get_mut(&key.id)?;
+        let (outgoing, unsaved_extent) = channel.outgoing.get_mut(key.id)?;
 
         Change::Remove.count_outgoing(
             &mut channel.counters,
@@ -332,7 +325,7 @@ impl CircuitMap {
         let base = outgoing.get_base();
         let result = update(outgoing);
         let extent = if outgoing.get_base() == base { Extent::Delta } else { Extent::Whole };
-        record_change(&mut self.changed, HtlcRef::Outgoing(key), extent);
+        self.changed.extend(mark_unsaved(unsaved_extent, extent).then_some(HtlcRef::Outgoing(key)));
         Change::Add.count_outgoing(
             &mut channel.counters,
             &mut channel.unsettled_htlcs,
@@ -356,11 +349,11 @@ impl CircuitMap {
     pub fn get_progress_mut(&mut self, htlc: HtlcRef) -> Option<(HashLock, &mut RegistryProgress)> {
         match htlc {
             HtlcRef::Incoming(key) => {
-                let incoming = self.channels.get_mut(&key.scid)?.incoming.get_mut(&key.id)?;
+                let (incoming, _) = self.channels.get_mut(&key.scid)?.incoming.get_mut(key.id)?;
                 Some((incoming.htlc.lock, &mut incoming.registry))
             }
             HtlcRef::Outgoing(key) => {
-                let outgoing = self.channels.get_mut(&key.scid)?.outgoing.get_mut(&key.id)?;
+                let (outgoing, _) = self.channels.get_mut(&key.scid)?.outgoing.get_mut(key.id)?;
                 Some((outgoing.htlc.lock, &mut outgoing.registry))
             }
         }
@@ -370,11 +363,19 @@ impl CircuitMap {
         !self.changed.is_empty()
     }
 
-    /// Passes each changed HTLC to `write` once.
+    /// Passes each changed HTLC to `write`. Only one that no longer exists can be passed twice.
     pub fn drain_changes(&mut self, mut write: impl FnMut(&Self, HtlcRef, Extent)) {
-        self.changed.sort_unstable();
-        self.changed.dedup_by_key(|(htlc, _)| *htlc);
-        self.changed.iter().for_each(|&(htlc, extent)| write(self, htlc, extent));
+        for index in 0..self.changed.len() {
+            let htlc @ (HtlcRef::Incoming(key) | HtlcRef::Outgoing(key)) = self.changed[index];
+            let channel = self.channels.get_mut(&key.scid).expect("channels are never removed");
+            let unsaved_extent = match htlc {
+                HtlcRef::Incoming(_) => channel.incoming.get_mut(key.id).map(|(_, extent)| extent),
+                HtlcRef::Outgoing(_) => channel.outgoing.get_mut(key.id).map(|(_, extent)| extent),
+            };
+            if let Some(extent) = unsaved_extent.map_or(Some(Extent::Whole), Option::take) {
+                write(self, htlc, extent);
+            }
+        }
         clear_buffer(&mut self.changed);
     }
 }

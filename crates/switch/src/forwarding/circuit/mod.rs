@@ -4,6 +4,7 @@
 mod delta;
 mod htlc;
 mod map;
+mod table;
 mod tag;
 
 pub(crate) use delta::{IncomingDelta, OutgoingDelta};
