@@ -33,12 +33,20 @@ pub(crate) enum Deadline {
     Tick(Tick),
 }
 
+/// A smaller map is scanned whenever its first tick is cancelled, so that a small node never wakes for nothing.
+const MAX_SMALL_MAP_LENGTH: usize = 48;
+
 #[derive(Default)]
 pub(crate) struct WaitQueue {
     ready: VecDeque<Task>,
     deadlines: foldhash::HashMap<Task, Deadline>,
     by_time: BTreeSet<(NodeTime, Task)>,
-    by_tick: BTreeSet<(Tick, Task)>,
+    /// The deadlines that are ticks have no index. Nearly all are cancelled, and a scan happens once in a tick at most.
+    tick_deadline_count: usize,
+    /// None of them is earlier. It is exact unless `deadlines` is large.
+    first_tick: Option<Tick>,
+    /// Since `deadlines` last shrank. It bounds the cost of a scan, and unlike the capacity it is deterministic.
+    max_deadline_count: usize,
 }
 
 impl WaitQueue {
@@ -52,12 +60,15 @@ impl WaitQueue {
         match self.deadlines.insert(task, deadline) {
             Some(previous) if previous == deadline => return,
             Some(previous) => self.remove_from_index(task, previous),
-            None => {}
+            None => self.max_deadline_count = self.max_deadline_count.max(self.deadlines.len()),
         }
         match deadline {
-            Deadline::Time(time) => self.by_time.insert((time, task)),
-            Deadline::Tick(tick) => self.by_tick.insert((tick, task)),
-        };
+            Deadline::Time(time) => _ = self.by_time.insert((time, task)),
+            Deadline::Tick(tick) => {
+                self.tick_deadline_count += 1;
+                self.first_tick = Some(self.first_tick.map_or(tick, |first_tick| first_tick.min(tick)));
+            }
+        }
     }
 
     pub fn cancel(&mut self, task: Task) {
@@ -68,9 +79,23 @@ impl WaitQueue {
 
     /// `tick` is `None` while the ledger is unreachable.
     pub fn wake_due_tasks(&mut self, now: NodeTime, tick: Option<Tick>) {
-        while let Some(task) = find_due(&self.by_time, now).or_else(|| find_due(&self.by_tick, tick?)) {
+        while let Some(&(_, task)) = self.by_time.first().filter(|(time, _)| *time <= now) {
             self.cancel(task);
             self.wake(task);
+        }
+        if let Some(tick) = tick
+            && self.first_tick.is_some_and(|first_tick| first_tick <= tick)
+        {
+            let mut due_tasks: Vec<_> = self.list_ticks().filter(|(due_tick, _)| *due_tick <= tick).collect();
+            due_tasks.sort_unstable();
+            self.tick_deadline_count -= due_tasks.len();
+            for (_, task) in due_tasks {
+                self.deadlines.remove(&task);
+                self.wake(task);
+            }
+            self.deadlines.shrink_to(4 * self.deadlines.len());
+            self.max_deadline_count = self.deadlines.len();
+            self.update_first_tick();
         }
     }
 
@@ -82,18 +107,74 @@ impl WaitQueue {
         self.by_time.first().map(|(time, _)| *time)
     }
 
+    /// No deadline is an earlier tick.
     pub fn first_tick(&self) -> Option<Tick> {
-        self.by_tick.first().map(|(tick, _)| *tick)
+        self.first_tick
     }
 
     fn remove_from_index(&mut self, task: Task, deadline: Deadline) {
         match deadline {
-            Deadline::Time(time) => self.by_time.remove(&(time, task)),
-            Deadline::Tick(tick) => self.by_tick.remove(&(tick, task)),
-        };
+            Deadline::Time(time) => _ = self.by_time.remove(&(time, task)),
+            Deadline::Tick(tick) => {
+                self.tick_deadline_count -= 1;
+                if self.tick_deadline_count == 0 {
+                    self.first_tick = None;
+                } else if self.first_tick == Some(tick) && self.max_deadline_count <= MAX_SMALL_MAP_LENGTH {
+                    self.update_first_tick();
+                }
+            }
+        }
+    }
+
+    fn list_ticks(&self) -> impl Iterator<Item = (Tick, Task)> {
+        self.deadlines.iter().filter_map(|(task, deadline)| match deadline {
+            Deadline::Tick(tick) => Some((*tick, *task)),
+            Deadline::Time(_) => None,
+        })
+    }
+
+    fn update_first_tick(&mut self) {
+        self.first_tick = self.list_ticks().map(|(tick, _)| tick).min();
     }
 }
 
-fn find_due<K: Ord + Copy>(index: &BTreeSet<(K, Task)>, limit: K) -> Option<Task> {
-    index.first().filter(|(key, _)| *key <= limit).map(|(_, task)| *task)
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn tasks_wake_at_their_last_deadline_in_order_and_never_late() {
+        for task_count in [5, 40, 1000] {
+            let (mut rng, mut waits) = (ChaCha8Rng::seed_from_u64(task_count), WaitQueue::default());
+            let mut ticks = BTreeMap::new();
+            for step in 0..5000 {
+                let (task, tick) = (Task::Payment { index: rng.random_range(0..task_count) }, Tick(step / 20));
+                ticks.remove(&task);
+                match rng.random_range(0..4) {
+                    0 => waits.cancel(task),
+                    1 => waits.schedule(task, Deadline::Time(NodeTime(1))),
+                    _ => {
+                        ticks.insert(task, tick.saturating_add(rng.random_range(0..30)));
+                        waits.schedule(task, Deadline::Tick(ticks[&task]));
+                    }
+                }
+                let expected = ticks.values().min().copied();
+                assert!(waits.first_tick() <= expected && waits.first_tick().is_some() == expected.is_some());
+                assert!(task_count > 40 || waits.first_tick() == expected, "step {step}");
+
+                waits.wake_due_tasks(NodeTime(0), Some(tick));
+                let due_tasks = BTreeSet::from_iter(
+                    ticks.iter().filter(|entry| *entry.1 <= tick).map(|(task, tick)| (*tick, *task)),
+                );
+                ticks.retain(|_, due_tick| *due_tick > tick);
+                assert!(std::iter::from_fn(|| waits.pop_ready()).eq(due_tasks.into_iter().map(|(_, task)| task)));
+                assert!(waits.first_tick().is_none_or(|first_tick| first_tick > tick), "step {step}");
+            }
+        }
+    }
 }
