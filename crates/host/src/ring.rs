@@ -22,6 +22,10 @@ use crate::protocol::MAX_ENTRY_BYTES;
 
 const MIN_RING_BYTES: usize = 4 << 10;
 const MAX_RING_BYTES: usize = 1 << 20;
+/// The ring to the daemon is this many times as large as the other. A ring of adds gives over three of records and messages, and
+/// the daemon writes those of one cycle during the next.
+const OUTPUT_RING_FACTOR: usize = 8;
+pub const MAX_OUTPUT_RING_BYTES: usize = OUTPUT_RING_FACTOR * MAX_RING_BYTES;
 /// Beyond this offset, the writer of an empty ring returns to its start. A small node then touches only a few pages.
 const REWIND_OFFSET: u64 = 2 << 10;
 const HEADER_BYTES: usize = size_of::<Header>();
@@ -66,7 +70,7 @@ pub enum Direction {
 
 pub struct Region {
     memory: MmapRaw,
-    /// A power of two.
+    /// Of the ring to the node, which comes first. It is a power of two.
     ring_bytes: usize,
 }
 
@@ -75,7 +79,8 @@ impl Region {
     pub fn create_file(ring_bytes: usize) -> io::Result<File> {
         let file =
             File::from(rustix::fs::memfd_create("sablewire-host", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?);
-        file.set_len((HEADER_BYTES + 2 * ring_bytes.clamp(MIN_RING_BYTES, MAX_RING_BYTES).next_power_of_two()) as u64)?;
+        let ring_bytes = ring_bytes.clamp(MIN_RING_BYTES, MAX_RING_BYTES).next_power_of_two();
+        file.set_len((HEADER_BYTES + (1 + OUTPUT_RING_FACTOR) * ring_bytes) as u64)?;
         rustix::fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
         Ok(file)
     }
@@ -86,7 +91,7 @@ impl Region {
         let is_sealed = rustix::fs::fcntl_get_seals(file)?.contains(SealFlags::SHRINK)
             && rustix::fs::fstatfs(file)?.f_type == TMPFS_MAGIC;
         let memory = MmapRaw::map_raw(file)?;
-        let ring_bytes = memory.len().saturating_sub(HEADER_BYTES) / 2;
+        let ring_bytes = memory.len().saturating_sub(HEADER_BYTES) / (1 + OUTPUT_RING_FACTOR);
         if !is_sealed || !ring_bytes.is_power_of_two() || ring_bytes > MAX_RING_BYTES {
             return Err(build_data_error(format!(
                 "the shared memory is not sealed, or has invalid ring_bytes {ring_bytes}"
@@ -95,9 +100,17 @@ impl Region {
         Ok(Arc::new(Self { memory, ring_bytes }))
     }
 
+    fn get_ring_bytes(&self, direction: Direction) -> usize {
+        match direction {
+            Direction::ToDaemon => OUTPUT_RING_FACTOR * self.ring_bytes,
+            Direction::ToNode => self.ring_bytes,
+        }
+    }
+
     /// Returns a position at the start of the ring. It is more than a ring after `position`, which tells the reader.
-    fn rewind_position(&self, position: u64) -> u64 {
-        position.next_multiple_of(self.ring_bytes as u64) + self.ring_bytes as u64
+    fn rewind_position(&self, direction: Direction, position: u64) -> u64 {
+        let ring_bytes = self.get_ring_bytes(direction) as u64;
+        position.next_multiple_of(ring_bytes) + ring_bytes
     }
 
     #[allow(unsafe_code)]
@@ -109,10 +122,12 @@ impl Region {
 
     /// Returns the two parts of `length` bytes from `position` on: where each is in the ring, and in those bytes.
     fn locate_bytes(&self, direction: Direction, position: u64, length: usize) -> [(*mut u8, Range<usize>); 2] {
-        assert!(length <= self.ring_bytes);
-        let start = self.memory.as_mut_ptr().wrapping_add(HEADER_BYTES + direction as usize * self.ring_bytes);
-        let offset = position as usize & (self.ring_bytes - 1);
-        let first_length = length.min(self.ring_bytes - offset);
+        let ring_bytes = self.get_ring_bytes(direction);
+        assert!(length <= ring_bytes);
+        let preceding_bytes = if let Direction::ToDaemon = direction { self.ring_bytes } else { 0 };
+        let start = self.memory.as_mut_ptr().wrapping_add(HEADER_BYTES + preceding_bytes);
+        let offset = position as usize & (ring_bytes - 1);
+        let first_length = length.min(ring_bytes - offset);
         [(start.wrapping_add(offset), 0..first_length), (start, first_length..length)]
     }
 }
@@ -169,9 +184,9 @@ impl FrameWriter {
     #[allow(unsafe_code)]
     fn copy_to_ring(&mut self, bytes: &[u8]) -> usize {
         let read_position = self.region.get_header().positions[self.direction as usize].read.load(SeqCst);
-        let ring_bytes = self.region.ring_bytes as u64;
+        let ring_bytes = self.region.get_ring_bytes(self.direction) as u64;
         if read_position == self.position && self.position & (ring_bytes - 1) > REWIND_OFFSET && !bytes.is_empty() {
-            self.position = self.region.rewind_position(self.position);
+            self.position = self.region.rewind_position(self.direction, self.position);
             self.rewind_position = self.position;
         }
         let free_bytes = ring_bytes.saturating_sub(self.position.wrapping_sub(read_position.max(self.rewind_position)));
@@ -244,7 +259,7 @@ impl FrameReader {
         self.region.get_header().positions[self.direction as usize].written.load(SeqCst) != self.position
     }
 
-    /// Empties the ring once, and passes each complete frame to `handle`. Returns whether the ring was at least half full.
+    /// Empties the ring once, and passes each complete frame to `handle`. Returns whether it held half of the smaller ring or more.
     /// `buffer` is scratch space. After an error, drop the reader.
     #[allow(unsafe_code)]
     pub fn read_frames<H: BorshDeserialize>(
@@ -254,12 +269,13 @@ impl FrameReader {
     ) -> io::Result<bool> {
         let positions = &self.region.get_header().positions[self.direction as usize];
         let written_position = positions.written.load(SeqCst);
-        if written_position.wrapping_sub(self.position) > self.region.ring_bytes as u64 {
-            self.position = self.region.rewind_position(self.position);
+        let ring_bytes = self.region.get_ring_bytes(self.direction) as u64;
+        if written_position.wrapping_sub(self.position) > ring_bytes {
+            self.position = self.region.rewind_position(self.direction, self.position);
         }
         let length = match written_position.wrapping_sub(self.position) {
             0 => return Ok(false),
-            length if length <= self.region.ring_bytes as u64 => length as usize,
+            length if length <= ring_bytes => length as usize,
             length => return Err(build_data_error(format!("{length} unread bytes exceed the ring"))),
         };
         let mut partial_frame = std::mem::take(&mut self.partial_frame);
@@ -313,6 +329,26 @@ mod tests {
             writer.publish_frames();
         }
         assert!(frames == expected && !writer.is_full());
+    }
+
+    #[test]
+    fn full_rings_do_not_overlap() {
+        let (region, writer, reader) = create_ring();
+        let output_writer = FrameWriter::new(Arc::clone(&region), Direction::ToDaemon);
+        let output_reader = FrameReader::new(region, Direction::ToDaemon);
+        let mut rings = [(writer, reader, 1), (output_writer, output_reader, OUTPUT_RING_FACTOR)];
+        for (writer, _, factor) in &mut rings {
+            writer.push_frame(&(), [&vec![*factor as u8; *factor * MIN_RING_BYTES - size_of::<u32>()], &[]]);
+            assert!(!writer.is_full());
+            writer.push_bytes(&[0]);
+            writer.publish_frames();
+            assert!(writer.is_full());
+        }
+        for (_, mut reader, factor) in rings {
+            let mut bytes = Vec::new();
+            reader.read_frames(&mut Vec::new(), |(), payload| bytes.write_all(payload)).unwrap();
+            assert_eq!(bytes, vec![factor as u8; factor * MIN_RING_BYTES - size_of::<u32>()]);
+        }
     }
 
     #[test]

@@ -23,6 +23,8 @@ const MAX_BACKLOG_BYTES: usize = 16 << 20;
 const CURRENT_OFFSET: u64 = u64::MAX;
 /// The wake-ups that a quiet node may have ahead of the interval, for the steps of one payment, which no pause could batch.
 const EARLY_WAKE_COUNT: u64 = 3;
+/// A node wakes at once for this many bytes, about 16 adds. They amortize a wake-up, and a pause would keep their slots occupied.
+const FULL_BATCH_BYTES: u64 = 16 << 10;
 
 pub struct Mailbox {
     pub region: Arc<Region>,
@@ -31,6 +33,8 @@ pub struct Mailbox {
     wake_signal: OwnedFd,
     /// When the last wake-up would have been if none had come early. 0 lets the next one come at once.
     paced_wake_ms: AtomicU64,
+    /// Delivered since the last wake-up.
+    batch_bytes: AtomicU64,
     has_backlog: AtomicBool,
     /// The backlog has what does not fit the ring.
     queue: Mutex<(FrameWriter, Backlog<Delivery>)>,
@@ -40,7 +44,14 @@ impl Mailbox {
     /// Fails on a kernel whose eventfd lacks `RWF_NOWAIT`.
     pub fn new(region: Arc<Region>, wake_signal: OwnedFd) -> io::Result<Arc<Self>> {
         let queue = Mutex::new((FrameWriter::new(Arc::clone(&region), Direction::ToNode), Backlog::new()));
-        let mailbox = Self { region, wake_signal, paced_wake_ms: 0.into(), has_backlog: false.into(), queue };
+        let mailbox = Self {
+            region,
+            wake_signal,
+            paced_wake_ms: 0.into(),
+            batch_bytes: 0.into(),
+            has_backlog: false.into(),
+            queue,
+        };
         mailbox.send_signal()?;
         Ok(Arc::new(mailbox))
     }
@@ -59,6 +70,9 @@ impl Mailbox {
                 self.has_backlog.store(true, SeqCst);
             }
             writer.publish_frames();
+        }
+        if self.batch_bytes.fetch_add(payload.len() as u64, SeqCst) + payload.len() as u64 >= FULL_BATCH_BYTES {
+            self.cancel_pause();
         }
     }
 
@@ -111,6 +125,7 @@ impl Mailbox {
         }
         if header.is_node_waiting.swap(0, SeqCst) != 0 {
             self.paced_wake_ms.store(paced_ms, SeqCst);
+            self.batch_bytes.store(0, SeqCst);
             // It fails only if the node has emptied its own semaphore.
             _ = self.send_signal();
         }

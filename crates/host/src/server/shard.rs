@@ -29,13 +29,16 @@ use super::{
 };
 use crate::{
     protocol::{Command, MAX_TAIL_SIZE, read_clock_ms, read_clock_us},
-    ring::{Direction, FrameReader, build_data_error},
+    ring::{Direction, FrameReader, MAX_OUTPUT_RING_BYTES, build_data_error},
 };
 
 /// Once a batch is this large, the other nodes wait for the next one.
 const MAX_BATCH_BYTES: usize = 64 << 20;
 /// The cycles of a busy shard in one batch interval.
 const CYCLES_PER_INTERVAL: u32 = 4;
+/// With fewer sessions a cycle costs little, and the shard has `SMALL_SHARD_CYCLES_PER_INTERVAL`.
+const MIN_LARGE_SHARD_SESSION_COUNT: usize = 32;
+const SMALL_SHARD_CYCLES_PER_INTERVAL: u32 = 16;
 /// Below this cycle time, the shard waits for its nodes instead of polling them.
 const MIN_POLL_INTERVAL: Duration = Duration::from_micros(250);
 const SLOW_CYCLE_TIME: Duration = Duration::from_millis(250);
@@ -183,7 +186,9 @@ impl Shard {
         let mut events = Vec::with_capacity(MAX_EVENT_COUNT);
         loop {
             let (start_time, interval) = (Instant::now(), self.pacing.get_interval());
-            let is_polling = interval / CYCLES_PER_INTERVAL >= MIN_POLL_INTERVAL;
+            let is_large = self.sessions.len() >= MIN_LARGE_SHARD_SESSION_COUNT;
+            let cycle_time = interval / if is_large { CYCLES_PER_INTERVAL } else { SMALL_SHARD_CYCLES_PER_INTERVAL };
+            let is_polling = cycle_time >= MIN_POLL_INTERVAL;
             let interval_ms = interval.as_millis() as u64;
             let jobs: Vec<_> = self.jobs.try_iter().collect();
             let completions: Vec<_> = jobs.into_iter().map(|job| job(&mut self)).collect();
@@ -219,7 +224,7 @@ impl Shard {
                 tracing::warn!(cycle_time = ?start_time.elapsed(), ?write_time, "a cycle was slow");
             }
             if is_polling {
-                thread::sleep((interval / CYCLES_PER_INTERVAL).saturating_sub(start_time.elapsed()));
+                thread::sleep(cycle_time.saturating_sub(start_time.elapsed()));
             }
             self.poll_sockets(&mut events, if is_waiting { next_cycle_ms.saturating_sub(read_clock_ms()) } else { 0 })?;
         }
@@ -245,7 +250,7 @@ impl Shard {
             }
             let (tail_id, mut is_fenced) = (sender.tail_id, false);
             let user_bytes = sender.limited_user_id.map(|user_id| appended_bytes.entry(user_id).or_default());
-            if user_bytes.as_deref() > Some(&MAX_USER_BYTES_PER_COMPACTION) {
+            if user_bytes.as_deref() > Some(&(MAX_USER_BYTES_PER_COMPACTION - MAX_OUTPUT_RING_BYTES)) {
                 continue;
             }
             let (previous_count, previous_bytes) = (*entry_count, log.count_batch_bytes());
