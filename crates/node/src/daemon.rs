@@ -256,7 +256,7 @@ fn recover_state(config: &NodeConfig, environment: Environment, time: Time) -> a
         &config.data_directory,
         config.create_tail_server(),
         Some(&get_counter_directory()),
-        WalOptions { sync_mode: config.wal_sync_mode, ..WalOptions::default() },
+        WalOptions { sync_mode: config.wal_sync_mode, max_log_bytes: MAX_LOG_BYTES, ..WalOptions::default() },
     )?;
     let verdict = wal.witness.get_verdict();
     match verdict {

@@ -20,6 +20,8 @@ pub const MAX_OUTBOX_BYTES: usize = 64 << 20;
 pub const MAX_INPUT_COUNT: usize = 1024;
 /// The capacity of the driver's queue of API calls, and the most that share one commit.
 pub const MAX_CALL_COUNT: usize = 128;
+/// The records after which a snapshot is due, however few they are: about 28,000 forwards. A snapshot of a hub costs as much as 1,000.
+pub const MAX_LOG_BYTES: usize = 64 << 20;
 
 pub const MAX_API_CONNECTION_COUNT: usize = 544;
 /// One in this many API connections is reserved for requests that do not wait, another one for the admin token, and a third for

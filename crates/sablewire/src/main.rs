@@ -1,7 +1,5 @@
 //! The `sablewire` command line.
 
-#[cfg(target_env = "gnu")]
-mod allocator;
 mod commands;
 mod deadline;
 mod failure;

@@ -22,6 +22,8 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
+use crate::limits::MAX_LOG_BYTES;
+
 /// Holds about 900 adds, and so bounds the duration of a cycle. Only the part that a node uses takes memory.
 const RING_BYTES: usize = 1 << 20;
 /// Beyond it, further input joins one later record.
@@ -120,7 +122,8 @@ impl HostLog {
     }
 
     pub fn should_snapshot(&self) -> bool {
-        self.size.is_snapshot_due(&WalOptions::default()) || self.exceeds_tail_fraction(0, 4)
+        self.size.is_snapshot_due(&WalOptions { max_log_bytes: MAX_LOG_BYTES, ..WalOptions::default() })
+            || self.exceeds_tail_fraction(0, 4)
     }
 
     /// Returns whether the daemon would accept a record. Until a snapshot is durable, the tail also has the entries after

@@ -23,8 +23,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> CommandResult {
     set_hangup_blocked(true);
-    #[cfg(target_env = "gnu")]
-    crate::allocator::pin_mmap_threshold();
+    sablewire_node::set_buffer_reuse(false);
     let config_path = arguments.file.unwrap_or_else(|| arguments.config_file.get_path());
     let mut daemon = Daemon::load(&config_path).map_err(Failure::InvalidInput)?;
     daemon.is_standby = arguments.standby;

@@ -7,7 +7,7 @@ use sablewire_proto::{
     crypto::{Keyring, Signable},
     onion::PeeledOnion,
     proof::MAX_STATEMENT_LOCK_COUNT,
-    wire::{MAX_UPDATE_ADD_COUNT, MAX_UPDATE_STATEMENT_COUNT, PeerMessage, Update},
+    wire::{Add, AddRouting, MAX_UPDATE_ADD_COUNT, MAX_UPDATE_STATEMENT_COUNT, PeerMessage, Update},
 };
 
 #[derive(Clone)]
@@ -49,7 +49,7 @@ impl MessageCodec {
     }
 
     /// Verifies the signatures of a message from `peer` and peels its onions. On an error, drop the connection.
-    pub fn verify(&self, peer: NodeId, message: PeerMessage) -> Result<VerifiedMessage, VerifyError> {
+    pub fn verify(&self, peer: NodeId, mut message: PeerMessage) -> Result<VerifiedMessage, VerifyError> {
         let (keyring, network_id) = (&*self.keyring, &self.network_id);
         let is_signed = match &message {
             PeerMessage::Update(update) if !has_valid_size(update) => {
@@ -68,12 +68,18 @@ impl MessageCodec {
         if !is_signed {
             return Err(VerifyError::InvalidSignature(message.scid()));
         }
-        let onions = match &message {
+        let onions = match &mut message {
             PeerMessage::Update(update) => {
                 let keys: Vec<_> = update.routing.iter().map(|routing| routing.onion.ephemeral_key()).collect();
-                std::iter::zip(&update.delta.adds, &update.routing)
+                let peel = |((add, routing), secret): ((&Add, &mut AddRouting), Option<_>)| {
+                    let onion = routing.onion.peel_with_secret(&secret?, &add.htlc.lock.hash)?;
+                    // This thread has the received packet in its cache, and can reuse the allocation.
+                    routing.onion = onion.next_packet.clone();
+                    Some(onion)
+                };
+                std::iter::zip(&update.delta.adds, &mut update.routing)
                     .zip(keyring.decapsulate_batch(&keys))
-                    .map(|((add, routing), secret)| routing.onion.peel_with_secret(&secret?, &add.htlc.lock.hash))
+                    .map(peel)
                     .collect()
             }
             _ => Vec::new(),

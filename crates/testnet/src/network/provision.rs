@@ -247,7 +247,8 @@ impl Provisioner<'_> {
         config.host_directory.clone_from(&self.host_directory);
         config.batch_interval_ms = if self.host_directory.is_some() { 0 } else { size.batch_interval_ms };
         config.api.listen_address = location.internal.listen_address;
-        config.testing.trace_interval = crate::run::choose_trace_interval(self.rows.row_count);
+        config.testing.trace_interval =
+            crate::run::choose_trace_interval(self.rows.row_count).filter(|_| self.rows.row_count > 0);
         config.history.max_size_mib = size.history_size_mib;
         config.switch.admission.policy = self.plan.node_policies[node as usize];
         // Every invoice can be open at once, and a fault can cause a second invoice for a row.
