@@ -5,6 +5,8 @@ use sablewire_proto::{Msat, PaymentHash, Tick, Timestamp, invoice::Invoice};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+pub const MAX_LABEL_BYTES: usize = 128;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 #[borsh(use_discriminant = true)]
@@ -28,6 +30,10 @@ pub struct Hold {
 #[serde(deny_unknown_fields)]
 pub struct InvoiceRequest {
     pub amount_msat: Msat,
+    /// A unique name of at most 128 bytes, which the payer does not see. A repeated request returns the first invoice, or
+    /// gives 409 if a field other than `expiry_ms` differs.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub label: Option<String>,
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub description: String,
     /// How long the invoice can be paid. The default is one hour.
@@ -60,6 +66,12 @@ pub enum InvoiceStatus {
 pub struct InvoiceView {
     /// The position in this node's invoice history, for paging.
     pub index: u64,
+    pub label: Option<String>,
+    /// The position in the feed of settlements. Null unless the invoice is settled, or if release 0.4 settled it.
+    pub settle_index: Option<u64>,
+    /// The signed text. A request for one invoice has it, and a list has that of each open or accepted one.
+    #[serde(rename = "invoice", default, skip_serializing_if = "Option::is_none")]
+    pub text: Option<String>,
     #[serde(flatten)]
     pub invoice: Invoice,
     pub status: InvoiceStatus,

@@ -1,6 +1,7 @@
 //! The types of a node's HTTP/JSON API. docs/api.md describes the API.
 
 mod error;
+mod feeds;
 mod forwards;
 mod graph;
 mod history;
@@ -13,6 +14,7 @@ mod standby;
 mod trace;
 
 pub use error::*;
+pub use feeds::*;
 pub use forwards::*;
 pub use graph::*;
 pub use history::*;

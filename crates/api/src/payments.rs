@@ -55,6 +55,8 @@ pub enum PaymentStatus {
 pub struct PaymentView {
     /// The position in this node's payment history, for paging.
     pub index: u64,
+    /// The position in the feed of results. Null while `resolved_at_ms` is, or if release 0.4 finished the payment.
+    pub result_index: Option<u64>,
     pub idempotency_key: String,
     pub payment_hash: PaymentHash,
     /// Null for a payment that finished under storage format 1.

@@ -1,10 +1,10 @@
 //! The set of segments: look-ups, and the choice of what to merge and what to drop.
 
-use std::{collections::BTreeMap, mem::take, sync::Arc};
+use std::{collections::BTreeMap, mem::take, ops::Range, sync::Arc};
 
 use crate::{
     Directory, Job, JobOutcome, Manifest, NewRecord, RankVersion, Segment, TimeBounds, filter::compute_fingerprint,
-    job::JobInput, merge::merge_records, segment::format_file_name,
+    job::JobInput, merge::merge_records, merge_sorted, segment::format_file_name,
 };
 
 /// This many segments of one tier are merged. A segment's tier is the logarithm of its length to this base.
@@ -97,6 +97,16 @@ impl Archive {
     pub fn read_values(&self, start_index: u64) -> impl Iterator<Item = Vec<u8>> {
         let sources = self.segments.iter().map(move |segment| segment.read_records(start_index));
         merge_records(sources, self.rank_version).map(|record| record.value)
+    }
+
+    /// Returns the values of the records whose [`NewRecord::sequence`] is in `range`, in that order.
+    pub fn read_sequence(&self, range: Range<u64>) -> impl Iterator<Item = Vec<u8>> {
+        let sources = self.segments.iter().map(move |segment| segment.read_sequence(range.clone()));
+        merge_sorted(sources, |(sequence, _)| *sequence).map(|(_, record)| record.value)
+    }
+
+    pub fn has_dropped_records(&self) -> bool {
+        self.dropped.is_some()
     }
 
     /// Each record that was added, and that a preceding look-up has not found, is within one of these bounds.

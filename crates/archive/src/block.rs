@@ -8,7 +8,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::ReadAt;
+use crate::{NewRecord, ReadAt, filter::compute_fingerprint};
 
 pub(crate) trait Item: BorshSerialize + BorshDeserialize {
     /// A block ends with the item that reaches this length.
@@ -16,7 +16,7 @@ pub(crate) trait Item: BorshSerialize + BorshDeserialize {
     fn get_search_key(&self) -> u64;
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Record {
     pub index: u64,
     pub expires_at_ms: u64,
@@ -34,10 +34,27 @@ impl Item for Record {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct KeyEntry {
     pub fingerprint: u64,
-    pub index: u64,
+    index: u64,
 }
 
 impl KeyEntry {
+    /// Set in `index` if `fingerprint` is a record's sequence number. Such entries are in order, and not in the filter.
+    const SEQUENCE_FLAG: u64 = 1 << 63;
+
+    pub fn list_for_record(record: &NewRecord) -> impl Iterator<Item = Self> {
+        let index = record.index;
+        let sequence = record.sequence.map(|fingerprint| Self { fingerprint, index: index | Self::SEQUENCE_FLAG });
+        record.keys.iter().map(move |key| Self { fingerprint: compute_fingerprint(key), index }).chain(sequence)
+    }
+
+    pub fn is_sequence(&self) -> bool {
+        self.index & Self::SEQUENCE_FLAG != 0
+    }
+
+    pub fn get_record_index(&self) -> u64 {
+        self.index & !Self::SEQUENCE_FLAG
+    }
+
     /// The newest record of a key comes first.
     pub fn get_sort_key(&self) -> (u64, Reverse<u64>) {
         (self.fingerprint, Reverse(self.index))

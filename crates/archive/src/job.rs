@@ -5,7 +5,6 @@ use std::{io, sync::Arc};
 use crate::{
     Directory, RankVersion, Segment, TimeBounds,
     block::{KeyEntry, Record},
-    filter::compute_fingerprint,
     manifest::SegmentInfo,
     merge::merge_records,
     merge_sorted,
@@ -17,6 +16,8 @@ pub struct NewRecord {
     pub index: u64,
     /// Several records can share a key.
     pub keys: Vec<Vec<u8>>,
+    /// The record's position in a second order, for [`crate::Archive::read_sequence`].
+    pub sequence: Option<u64>,
     /// Retention keeps the record until its `expires_at_ms`.
     pub times: TimeBounds,
     pub value: Vec<u8>,
@@ -90,14 +91,15 @@ impl Job {
 
     fn write_batch(&self, batch: &[NewRecord]) -> io::Result<Segment> {
         let (mut records, mut entries, mut bounds) = (Vec::new(), Vec::new(), TimeBounds::default());
-        for &NewRecord { index, ref keys, times, ref value } in batch {
+        for record @ &NewRecord { index, times, ref value, .. } in batch {
             records.push(Record { index, expires_at_ms: times.expires_at_ms, value: value.clone() });
-            entries.extend(keys.iter().map(|key| KeyEntry { fingerprint: compute_fingerprint(key), index }));
+            entries.extend(KeyEntry::list_for_record(record));
             bounds = bounds.union(times);
         }
         records.sort_unstable_by_key(|record| record.index);
         entries.sort_unstable_by_key(KeyEntry::get_sort_key);
-        let (record_count, key_count) = (records.len() as u64, entries.len() as u64);
+        let (record_count, key_count) =
+            (records.len() as u64, batch.iter().map(|record| record.keys.len() as u64).sum());
         let info = SegmentInfo { batch_id: self.id, record_count, key_count, bounds, ..SegmentInfo::default() };
         self.create_segment(info, records.into_iter(), entries.into_iter())
     }
@@ -125,10 +127,11 @@ impl Job {
                 TimeBounds { expires_at_ms, ..bounds }.add_to(&mut dropped);
             }
         }
-        let read_keys = || segment.read_keys(0).filter(|entry| retained_indices.binary_search(&entry.index).is_ok());
+        let read_keys =
+            || segment.read_keys(0).filter(|entry| retained_indices.binary_search(&entry.get_record_index()).is_ok());
         let info = SegmentInfo {
             record_count: retained_indices.len() as u64,
-            key_count: read_keys().count() as u64,
+            key_count: read_keys().filter(|entry| !entry.is_sequence()).count() as u64,
             bounds,
             ..segment.info
         };

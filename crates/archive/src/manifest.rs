@@ -38,6 +38,7 @@ pub(crate) struct SegmentInfo {
     /// The `id` of the newest batch among its records. Retention starts at the lowest.
     pub batch_id: u64,
     pub record_count: u64,
+    /// Of the keys in the filter.
     pub key_count: u64,
     pub bounds: TimeBounds,
     /// Estimated from a sample.

@@ -6,7 +6,6 @@ use std::io::{self, Write};
 use crate::{
     Archive, NewRecord, Segment,
     block::{KeyEntry, Record},
-    filter::compute_fingerprint,
     merge::merge_records,
     merge_sorted,
     segment::write_segment,
@@ -19,8 +18,8 @@ pub struct RebuildInput<'a> {
     pub previous_records: Vec<NewRecord>,
     /// Whether the owner now holds the record with an index outside the archive.
     pub is_unarchived: &'a dyn Fn(u64) -> bool,
-    /// Returns the [`NewRecord::keys`] of a value.
-    pub list_keys: fn(&[u8]) -> Vec<Vec<u8>>,
+    /// Returns the record that has a value.
+    pub decode_record: fn(&[u8]) -> NewRecord,
     /// Returns the time at which a value became final. Batches follow that order.
     pub get_resolved_at_ms: &'a dyn Fn(&[u8]) -> u64,
 }
@@ -138,9 +137,8 @@ fn write_records<I: Iterator<Item = Record>>(
     writer: &mut dyn Write,
 ) -> io::Result<()> {
     let mut entries = Vec::new();
-    for Record { index, value, .. } in read_records() {
-        let keys = (input.list_keys)(&value);
-        entries.extend(keys.iter().map(|key| KeyEntry { fingerprint: compute_fingerprint(key), index }));
+    for record in read_records() {
+        entries.extend(KeyEntry::list_for_record(&(input.decode_record)(&record.value)));
     }
     entries.sort_unstable_by_key(KeyEntry::get_sort_key);
     let mut info = segment.info;

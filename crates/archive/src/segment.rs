@@ -3,7 +3,7 @@
 
 use std::{
     io::{self, Write},
-    ops::RangeInclusive,
+    ops::{Range, RangeInclusive},
     sync::{Arc, OnceLock},
 };
 
@@ -69,7 +69,11 @@ pub(crate) fn write_segment(
     });
     let records = BlockTable::write_blocks(writer, 0, records)?;
     let mut filter = Filter::new(info.key_count);
-    let keys = keys.inspect(|entry| filter.insert(entry.fingerprint));
+    let keys = keys.inspect(|entry| {
+        if !entry.is_sequence() {
+            filter.insert(entry.fingerprint);
+        }
+    });
     let keys = BlockTable::write_blocks(writer, records.get_end_offset(), keys)?;
     let tables = borsh::to_vec(&(&records, &keys))?;
     expiries.sort_unstable();
@@ -166,7 +170,25 @@ impl Segment {
     /// Returns the records that have a key with `fingerprint`, newest first.
     pub(crate) fn find_records(&self, fingerprint: u64) -> impl Iterator<Item = Record> {
         let entries = self.read_keys(fingerprint).take_while(move |entry| entry.fingerprint == fingerprint);
-        entries.filter_map(|entry| self.read_records(entry.index).next().filter(|record| record.index == entry.index))
+        let indices = entries.filter(|entry| !entry.is_sequence()).map(|entry| entry.get_record_index());
+        indices.filter_map(|index| self.read_records(index).next().filter(|record| record.index == index))
+    }
+
+    /// Returns the records with a sequence number in `range`, with that number and in its order.
+    pub(crate) fn read_sequence(&self, range: Range<u64>) -> impl Iterator<Item = (u64, Record)> {
+        let entries = self.read_keys(range.start).take_while(move |entry| entry.fingerprint < range.end);
+        // Consecutive numbers are often in one block.
+        let (mut cached_block_index, mut block) = (None, Vec::<Record>::new());
+        entries.filter(KeyEntry::is_sequence).filter_map(move |entry| {
+            let (Content { file, records, .. }, index) = (self.content.as_ref()?, entry.get_record_index());
+            let block_index = records.find_blocks_from(index).next()?;
+            if cached_block_index.replace(block_index) != Some(block_index) {
+                let result = records.read_block(&**file, block_index).and_then(|bytes| decode_block(&bytes));
+                block = self.record_damage(result).unwrap_or_default();
+            }
+            let position = block.binary_search_by_key(&index, |record| record.index).ok()?;
+            Some((entry.fingerprint, block[position].clone()))
+        })
     }
 
     pub(crate) fn read_records(&self, start_index: u64) -> impl Iterator<Item = Record> {

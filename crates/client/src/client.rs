@@ -23,7 +23,7 @@ type Result<T> = std::result::Result<T, ClientError>;
 /// Only connecting has a timeout, because a payment can stay pending until its expiry.
 ///
 /// If the node has a standby, the client follows the primary. It repeats an interrupted call only if that is a query or
-/// has an idempotency key.
+/// has an idempotency key or a label.
 #[derive(Clone)]
 pub struct Client {
     /// Of the address that the client was created with.
@@ -104,12 +104,12 @@ impl Client {
     }
 
     pub async fn create_invoice(&self, request: &InvoiceRequest) -> Result<CreatedInvoice> {
-        self.post("/v1/invoices", request).await
+        self.send_post("/v1/invoices", request, request.label.is_some()).await
     }
 
     /// Creates up to `MAX_INVOICE_BATCH_COUNT` invoices with one durable write, or none if any request is refused.
     pub async fn create_invoices(&self, batch: &InvoiceBatchRequest) -> Result<Vec<CreatedInvoice>> {
-        self.post("/v1/invoices/batch", batch).await
+        self.send_post("/v1/invoices/batch", batch, batch.requests.iter().all(|request| request.label.is_some())).await
     }
 
     /// Fails with `NotFound`, instead of returning `None`, if an unreadable file may hold the invoice.
@@ -124,6 +124,23 @@ impl Client {
     /// With a filter or `reverse`, a page can be short, even empty, and still have a `next_index`.
     pub async fn query_invoices(&self, query: &ListQuery<InvoiceStatus>) -> Result<Page<InvoiceView>> {
         self.get(&append_query("/v1/invoices", query)).await
+    }
+
+    /// Returns a page that has the invoice with `label`, if there is one.
+    pub async fn list_invoices_by_label(&self, label: &str) -> Result<Page<InvoiceView>> {
+        self.get(&append_query("/v1/invoices", &LabelQuery { label: label.into() })).await
+    }
+
+    /// Returns the settled invoices from `settle_index` on, in the order of their settlement.
+    pub async fn read_settlements(&self, settle_index: u64, limit: usize, wait: bool) -> Result<Page<InvoiceView>> {
+        let query = FeedQuery { settle_index: Some(settle_index), limit, wait, ..FeedQuery::default() };
+        self.get(&append_query("/v1/invoices", &query)).await
+    }
+
+    /// Returns the finished payments from `result_index` on, in the order of their results.
+    pub async fn read_payment_results(&self, result_index: u64, limit: usize, wait: bool) -> Result<Page<PaymentView>> {
+        let query = FeedQuery { result_index: Some(result_index), limit, wait, ..FeedQuery::default() };
+        self.get(&append_query("/v1/payments", &query)).await
     }
 
     pub async fn settle_invoice(&self, payment_hash: &PaymentHash, preimage: Option<Preimage>) -> Result<InvoiceView> {

@@ -29,6 +29,8 @@ pub const MAX_API_CONNECTION_COUNT: usize = 544;
 pub const RESERVED_API_CONNECTION_DIVISOR: usize = 17;
 /// The API calls whose work on the driver grows with the node's channels or with a page, and that may be outstanding.
 pub const MAX_SCAN_COUNT: usize = 2;
+/// The same for the short pages of consumers that wait for a feed.
+pub const MAX_FEED_READ_COUNT: usize = 8;
 /// The route searches for quotes that run at once, each on a thread of its own.
 pub const MAX_QUOTE_COUNT: usize = 1;
 pub const MAX_HEADER_BYTES: usize = 64 << 10;

@@ -86,13 +86,23 @@ impl OutputFormat {
     }
 
     pub fn print_page(&self, page: &Page<impl Serialize>, columns: &[Column]) -> CommandResult {
+        self.print_page_with_option(page, columns, "--start-index")
+    }
+
+    /// `index_option` is the option that takes the page's `next_index`.
+    pub fn print_page_with_option(
+        &self,
+        page: &Page<impl Serialize>,
+        columns: &[Column],
+        index_option: &str,
+    ) -> CommandResult {
         page.warnings.iter().for_each(print_warning);
         if self.json {
             return print_json(page);
         }
         self.print_table(&page.items, columns)?;
         if let Some(next_index) = page.next_index {
-            print_diagnostic(format_args!("The next page starts at --start-index {next_index}"));
+            print_diagnostic(format_args!("The next page starts at {index_option} {next_index}"));
         }
         Ok(())
     }

@@ -76,6 +76,9 @@ pub struct ListOptions {
 }
 
 impl ListOptions {
+    /// The options that only a list takes.
+    pub const FILTER_IDS: [&str; 6] = ["status", "start_ms", "end_ms", "last_hours", "reverse", "start_index"];
+
     pub fn to_query<S>(&self, status: Option<S>) -> ListQuery<S> {
         let (PageOptions { start_index, limit }, TimeRange { start_ms, end_ms }) = (&self.page, self.time.to_range());
         ListQuery { start_index: *start_index, limit: *limit, reverse: self.reverse, status, start_ms, end_ms }

@@ -126,6 +126,10 @@ impl Switch {
         self.state.invoices.history().find_by_hash(payment_hash).map(|record| record.to_view())
     }
 
+    pub fn find_invoice_by_label(&self, label: &str) -> Option<InvoiceView> {
+        self.state.invoices.find_by_label(label).map(|record| record.to_view())
+    }
+
     /// Returns the retained invoices from `start_index` on, oldest first.
     pub fn list_invoices(&self, start_index: u64) -> impl Iterator<Item = InvoiceView> {
         self.state.invoices.history().list_from(start_index).map(|record| record.to_view())

@@ -23,9 +23,14 @@ fn build_value(index: u64) -> Vec<u8> {
     index.to_le_bytes().repeat(20)
 }
 
+/// Permutes the indices across batches, and omits every fifth.
+fn get_sequence(index: u64) -> Option<u64> {
+    (!index.is_multiple_of(5)).then_some(index ^ 0b101_0101)
+}
+
 fn build_record(index: u64) -> NewRecord {
     let keys = vec![index.to_le_bytes().into(), SHARED_KEY.into()];
-    NewRecord { index, keys, times: get_times(index), value: build_value(index) }
+    NewRecord { index, keys, sequence: get_sequence(index), times: get_times(index), value: build_value(index) }
 }
 
 fn open_archive(directory: Arc<dyn Directory>, manifest: Manifest) -> Archive {
@@ -257,7 +262,7 @@ fn assert_files_are_rebuilt(known_count: u64) {
         previous_archive,
         previous_records: (140..known_count).map(build_record).collect(),
         is_unarchived: &|index| index >= 400,
-        list_keys: |value| vec![value[..8].into(), SHARED_KEY.into()],
+        decode_record: |value| build_record(u64::from_le_bytes(*value.first_chunk().unwrap())),
         get_resolved_at_ms: &|_| 0,
     };
     for (segment_index, segment) in archive.segments().iter().enumerate() {
@@ -302,7 +307,7 @@ fn several_damaged_files_are_rebuilt_from_one_state() {
             previous_archive,
             previous_records: (0..300).filter(|index| index % 3 < known_count).map(build_record).collect(),
             is_unarchived: &|_| false,
-            list_keys: |value| vec![value[..8].into(), SHARED_KEY.into()],
+            decode_record: |value| build_record(u64::from_le_bytes(*value.first_chunk().unwrap())),
             get_resolved_at_ms: &|value| u64::from_le_bytes(*value.first_chunk().unwrap()) % 3,
         };
         let (damaged_directory, files) = (Arc::new(MemoryDirectory::default()), directory.list_files());
@@ -316,6 +321,22 @@ fn several_damaged_files_are_rebuilt_from_one_state() {
             let mut actual = Vec::new();
             damaged.rebuild_segment(segment, &input, &mut actual).unwrap();
             assert!(actual == *files[segment.file_name()], "{} with {damage_kinds:?}", segment.file_name());
+        }
+    }
+}
+
+#[test]
+fn sequence_lists_the_retained_records_in_its_own_order() {
+    for max_bytes in [NO_LIMIT, 200_000] {
+        let (directory, mut archive) = create_archive();
+        add_records(&mut archive, 0..3000, max_bytes);
+        let archive = open_archive(directory, archive.build_manifest());
+        assert_eq!(archive.has_dropped_records(), max_bytes != NO_LIMIT);
+        for range in [0..4000, 1234..2900, 2990..2990] {
+            let is_listed = |index: &u64| get_sequence(*index).is_some_and(|sequence| range.contains(&sequence));
+            let mut indices = Vec::from_iter((0..3000).filter(is_listed).filter(|index| has_record(&archive, *index)));
+            indices.sort_unstable_by_key(|index| get_sequence(*index));
+            assert!(archive.read_sequence(range.clone()).eq(indices.into_iter().map(build_value)), "{range:?}");
         }
     }
 }

@@ -4,10 +4,14 @@ use std::{sync::Arc, time::Duration};
 
 use sablewire_api::*;
 use sablewire_proto::{PaymentHash, invoice::Invoice};
-use tokio::time::{Instant, sleep};
+use tokio::{
+    task,
+    time::{Instant, sleep},
+};
 
 use super::{
     Api, ApiResult,
+    history::convert_internal_error,
     request::{reject_argument, validate_page_limit},
 };
 use crate::driver::{Driver, DriverHandle};
@@ -68,12 +72,35 @@ impl Api {
                 convert_error(driver, CommandError::NotFound(format!("no invoice has payment_hash {payment_hash}")))
             })
         });
-        call.await
+        let mut invoice = call.await?;
+        self.add_text(&mut invoice)?;
+        Ok(invoice)
+    }
+
+    /// Signatures are deterministic, so this is the text of the invoice's creation.
+    fn add_text(&self, view: &mut InvoiceView) -> ApiResult<()> {
+        view.text = Some(view.invoice.encode(&*self.keyring, &self.network_id).map_err(convert_internal_error)?);
+        Ok(())
+    }
+
+    pub(super) async fn list_invoices_by_label(&self, label: String) -> ApiResult<Page<InvoiceView>> {
+        let call = self
+            .driver
+            .call(move |driver| Ok((driver.switch.find_invoice_by_label(&label), driver.switch.list_invoice_damage())));
+        let (mut invoice, warnings) = call.await?;
+        invoice.iter_mut().try_for_each(|invoice| self.add_text(invoice))?;
+        Ok(Page { items: Vec::from_iter(invoice), next_index: None, warnings })
     }
 
     pub(super) async fn list_invoices(&self, query: ListQuery<InvoiceStatus>) -> ApiResult<Page<InvoiceView>> {
         validate_page_limit(query.limit)?;
-        self.scan_driver(move |driver| Ok(driver.switch.query_invoices(&query))).await
+        let mut page = self.scan_driver(move |driver| Ok(driver.switch.query_invoices(&query))).await?;
+        for invoice in page.items.iter_mut().filter(|invoice| invoice.resolved_at_ms.is_none()) {
+            self.add_text(invoice)?;
+            // The driver may share this thread.
+            task::consume_budget().await;
+        }
+        Ok(page)
     }
 
     async fn authorize_invoice_change(&self, payment_hash: PaymentHash) -> ApiResult<()> {

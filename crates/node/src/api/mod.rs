@@ -5,6 +5,7 @@ mod clock_guard;
 mod downloads;
 mod endpoint;
 mod events;
+mod feeds;
 mod graph;
 mod history;
 mod invoices;
@@ -77,6 +78,7 @@ pub struct Api {
     backup_permits: Arc<Semaphore>,
     history_permits: Arc<Semaphore>,
     scan_permits: Arc<Semaphore>,
+    feed_permits: Arc<Semaphore>,
     quote_permits: Arc<Semaphore>,
     transaction_permits: Arc<Semaphore>,
     /// One entry for each held permit of `transaction_permits`.
@@ -110,6 +112,7 @@ impl Api {
             backup_permits: Arc::new(Semaphore::new(MAX_DOWNLOAD_COUNT)),
             history_permits: Arc::new(Semaphore::new(MAX_HISTORY_QUERY_COUNT)),
             scan_permits: Arc::new(Semaphore::new(MAX_SCAN_COUNT)),
+            feed_permits: Arc::new(Semaphore::new(MAX_FEED_READ_COUNT)),
             quote_permits: Arc::new(Semaphore::new(MAX_QUOTE_COUNT)),
             transaction_permits: Arc::new(Semaphore::new(MAX_PENDING_TRANSACTION_COUNT)),
             pending_nonces: Arc::default(),

@@ -31,8 +31,13 @@ impl Operation<'_> {
     }
 
     pub fn add_query_parameters<T: JsonSchema>(&mut self) {
+        self.add_query_parameters_except::<T>(&[]);
+    }
+
+    pub fn add_query_parameters_except<T: JsonSchema>(&mut self, excluded_names: &[&str]) {
         let query = T::json_schema(&mut self.generators.requests).to_value();
-        for (name, schema) in query["properties"].as_object().expect("a query is a struct") {
+        let properties = query["properties"].as_object().expect("a query is a struct");
+        for (name, schema) in properties.iter().filter(|(name, _)| !excluded_names.contains(&name.as_str())) {
             let is_required = query["required"].as_array().is_some_and(|names| names.contains(&json!(name)));
             self.add_parameter(
                 json!({"name": name, "in": "query", "required": is_required, "schema": remove_null(schema)}),

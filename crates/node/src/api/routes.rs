@@ -143,10 +143,14 @@ fn list_invoice_endpoints() -> Vec<Endpoint> {
             .require_node_records()
     };
     vec![
-        Route::get("/v1/invoices", "listInvoices", "The invoices, oldest first unless reversed.")
-            .require_node_records()
-            .serve_json(|api, Query(query)| async move { api.list_invoices(query).await }),
-        post("/v1/invoices", "createInvoice", "Creates an invoice.")
+        Route::get(
+            "/v1/invoices",
+            "listInvoices",
+            "The invoices, the feed of settlements, or the invoice with a label.",
+        )
+        .require_node_records()
+        .serve_json(|api, selection| async move { api.select_invoices(selection).await }),
+        post("/v1/invoices", "createInvoice", "Creates an invoice. Idempotent with a label.")
             .serve_json(|api, Body(request)| async move { api.create_invoice(request).await }),
         post("/v1/invoices/batch", "createInvoices", "Creates up to 1000 invoices.")
             .serve_json(|api, Body(batch)| async move { api.enqueue_invoices(batch).await?.await }),
@@ -168,9 +172,9 @@ fn list_invoice_endpoints() -> Vec<Endpoint> {
 
 fn list_payment_endpoints() -> Vec<Endpoint> {
     vec![
-        Route::get("/v1/payments", "listPayments", "The payments, oldest first unless reversed.")
+        Route::get("/v1/payments", "listPayments", "The payments, or the feed of their results.")
             .require_node_records()
-            .serve_json(|api, Query(query)| async move { api.list_payments(query).await }),
+            .serve_json(|api, selection| async move { api.select_payments(selection).await }),
         Route::post("/v1/payments", "sendPayment", "Pays an invoice. Idempotent.")
             .allow_unconfirmed_tokens()
             .require_node_records()

@@ -31,6 +31,7 @@ impl Driver {
                 self.storage.start_snapshot(self.switch.take_snapshot());
             }
             mem::take(&mut self.readers).into_iter().for_each(|reader| reader(self));
+            self.serve_feed_waiters();
             self.committed_replies.extend(self.replies.drain(..).map(|reply| (sequence, reply)));
             self.results.start_jobs(&mut self.switch);
             self.dispatch_durable_outputs()?;

@@ -2,6 +2,7 @@
 
 mod commit;
 mod delays;
+mod feeds;
 mod graph;
 mod handle;
 mod host_log;
@@ -22,6 +23,7 @@ mod worker;
 use std::{collections::VecDeque, mem, sync::Arc};
 
 pub use delays::DelayQueue;
+pub use feeds::FeedEnds;
 use foldhash::HashMap;
 use futures_util::FutureExt;
 pub use handle::{Call, DriverHandle};
@@ -96,6 +98,7 @@ pub struct Driver {
     committed_replies: VecDeque<(Sequence, Reply)>,
     /// Calls that need a switch without unsaved changes.
     readers: Vec<Call>,
+    feed_waiters: feeds::FeedWaiters,
     /// By payment index.
     payment_waiters: HashMap<u64, Vec<PaymentWaiter>>,
     pub receipts: ReceiptWaiters,
@@ -143,6 +146,7 @@ impl Driver {
             published_states: HashMap::default(),
             has_topology_changed: true,
             replies: Vec::new(),
+            feed_waiters: Default::default(),
             payment_waiters: HashMap::default(),
             receipts: ReceiptWaiters::default(),
         }

@@ -18,6 +18,7 @@ mod coverage;
 mod direction;
 mod driver;
 mod exceptions;
+mod feeds;
 mod late_settles;
 mod outcome;
 mod ownership;
@@ -87,6 +88,7 @@ struct NodeRecord {
     is_loss_hidden: bool,
     /// The last rollback included the memory, so the process relies on the channels that it had verified.
     is_memory_lost: bool,
+    has_ever_lost_memory: bool,
     /// A process has ended with `ExitReason::Rollback`.
     has_exited_for_rollback: bool,
     /// The time of its last start with a hidden loss or a stale channel. Evidence after it can be of a second loss.
@@ -246,6 +248,7 @@ impl Checker {
     pub fn record_memory_loss(&mut self, node: NodeIndex) {
         self.nodes[node as usize].is_memory_lost = true;
         self.nodes[node as usize].is_resume_pending = true;
+        self.nodes[node as usize].has_ever_lost_memory = true;
         for direction in self.directions.values_mut().filter(|direction| direction.payee == node) {
             direction.is_payee_session_from_snapshot = true;
         }

@@ -73,6 +73,7 @@ impl Checker {
         self.check_payment_sums(world)?;
         self.check_payment_statuses(world)?;
         self.check_invoice_statuses(world)?;
+        world.list_nodes().filter(|node| self.is_honest(*node)).try_for_each(|node| self.check_feeds(world, node))?;
         let mut intact_nodes = world.list_nodes().filter(|node| self.is_honest(*node) && !self.has_lost_data(*node));
         intact_nodes.try_for_each(|node| {
             self.check_funds(world, node)?;

@@ -14,6 +14,7 @@ mod deadlines;
 mod decoders;
 mod disk_tokens;
 mod duplicate_claims;
+mod feeds;
 mod forked_backups;
 mod hidden_data_loss;
 mod invoices;

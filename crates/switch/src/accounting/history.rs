@@ -16,6 +16,7 @@ use sablewire_archive::{
 };
 use sablewire_proto::{PaymentHash, Timestamp};
 
+use super::feed::{Feed, FeedIndex};
 use crate::runtime::Context;
 
 /// Bounds the time for which encoding a batch delays a cycle.
@@ -38,8 +39,16 @@ pub(crate) trait HistoryEntry: Clone + BorshSerialize + BorshDeserialize {
     const NAME: &str;
     /// Whether a data loss can change a finished entry.
     const IS_REVISABLE: bool;
+    /// The fields that storage format 5 has added, which the entry's own encoding skips. Unless they have their default
+    /// values, they follow it in an archive, and in an `Entry` of their own.
+    type Extension: Clone + Default + PartialEq + BorshSerialize + BorshDeserialize;
+    fn extension(&self) -> &Self::Extension;
+    fn extension_mut(&mut self) -> &mut Self::Extension;
+    fn feed_index(&self) -> FeedIndex;
+    fn feed_index_mut(&mut self) -> &mut FeedIndex;
     fn index(&self) -> u64;
     fn payment_hash(&self) -> PaymentHash;
+    /// A payment's key, or an invoice's label.
     fn idempotency_key(&self) -> Option<&str>;
     /// `None` while the entry is live, which includes a provisional result.
     fn classify_result(&self) -> Option<ResultClass>;
@@ -48,6 +57,9 @@ pub(crate) trait HistoryEntry: Clone + BorshSerialize + BorshDeserialize {
     /// Of two archived versions of an entry, that with the higher rank is the later one.
     fn rank_version(&self) -> u8 {
         0
+    }
+    fn find_stored_extension(&self) -> Option<&Self::Extension> {
+        Some(self.extension()).filter(|extension| **extension != Self::Extension::default())
     }
 }
 
@@ -88,6 +100,7 @@ pub(crate) struct History<T> {
     /// By `ResultClass`.
     partitions: [Partition; 2],
     has_loaded_manifest: bool,
+    pub feed: Feed,
 }
 
 fn encode_value(value: &impl BorshSerialize) -> Vec<u8> {
@@ -96,8 +109,17 @@ fn encode_value(value: &impl BorshSerialize) -> Vec<u8> {
     bytes
 }
 
-fn decode_entry<T: HistoryEntry>(bytes: &[u8]) -> T {
-    borsh::from_slice(bytes).expect("the snapshot's checksums cover each archived entry")
+fn encode_entry(entry: &impl HistoryEntry) -> Vec<u8> {
+    entry.find_stored_extension().map_or_else(|| encode_value(entry), |extension| encode_value(&(entry, extension)))
+}
+
+fn decode_entry<T: HistoryEntry>(mut bytes: &[u8]) -> T {
+    const REASON: &str = "the snapshot's checksums cover each archived entry";
+    let mut entry = T::deserialize(&mut bytes).expect(REASON);
+    if !bytes.is_empty() {
+        *entry.extension_mut() = borsh::from_slice(bytes).expect(REASON);
+    }
+    entry
 }
 
 fn list_keys(entry: &impl HistoryEntry) -> impl Iterator<Item = Key<'_>> {
@@ -106,7 +128,8 @@ fn list_keys(entry: &impl HistoryEntry) -> impl Iterator<Item = Key<'_>> {
 
 fn encode_record(entry: &impl HistoryEntry) -> NewRecord {
     let keys = list_keys(entry).map(|key| encode_value(&key)).collect();
-    NewRecord { index: entry.index(), keys, times: entry.get_times(), value: encode_value(entry) }
+    let sequence = entry.feed_index().get();
+    NewRecord { index: entry.index(), keys, sequence, times: entry.get_times(), value: encode_entry(entry) }
 }
 
 impl<T: HistoryEntry> History<T> {
@@ -125,6 +148,7 @@ impl<T: HistoryEntry> History<T> {
                 batch_indices: BTreeSet::new(),
             }),
             has_loaded_manifest: false,
+            feed: Feed::default(),
         }
     }
 
@@ -149,7 +173,50 @@ impl<T: HistoryEntry> History<T> {
             keep_newest(self.indices_by_idempotency_key.entry(key.into()).or_default());
         }
         self.changed_indices.push(index);
-        self.entries.insert(index, Box::new(entry));
+        let feed_index = entry.feed_index();
+        if let Some(previous) = self.entries.insert(index, Box::new(entry)) {
+            self.feed.untrack_entry(previous.feed_index());
+        }
+        self.feed.track_entry(feed_index, index);
+    }
+
+    /// Completes the entry `index`, which the preceding `Entry` has restored.
+    pub fn restore_extension(&mut self, index: u64, extension: T::Extension) {
+        if let Some(mut entry) = self.entries.remove(&index) {
+            *entry.extension_mut() = extension;
+            self.insert(*entry);
+        }
+    }
+
+    /// Removes the entry `index`, which is in memory, from the feed. If it `is_listed`, it is appended again.
+    pub fn update_feed(&mut self, index: u64, is_listed: bool) -> &mut T {
+        let feed_index = if is_listed { self.feed.append_entry(index) } else { FeedIndex::Absent };
+        self.feed.withdraw_entry(self.entries[&index].feed_index());
+        let entry = self.get_mut(index).expect("the entry was just read");
+        *entry.feed_index_mut() = feed_index;
+        entry
+    }
+
+    /// Call it at each grant. See [`Feed::open`] and [`Feed::record_loss`].
+    pub fn open_feed(&mut self, incarnation: u64, is_continuous: bool, follows_loss: bool) {
+        self.feed.open(incarnation, is_continuous);
+        if follows_loss {
+            self.feed.record_loss();
+        }
+        for index in self.update_matching(|entry| entry.feed_index() == FeedIndex::Pending, |_| {}) {
+            self.update_feed(index, true);
+        }
+    }
+
+    /// Returns the entries of the feed from its `start_index` on, which the memory and the archives of `classes` have.
+    pub fn list_feed(&self, start_index: u64, classes: &[ResultClass]) -> impl Iterator<Item = T> {
+        let live = self.feed.list_live_indices(start_index).map(|index| T::clone(&self.entries[&index]));
+        let mut sources: Vec<Box<dyn Iterator<Item = T>>> = vec![Box::new(live)];
+        for archive in classes.iter().map(|class| self.get_archive(*class)) {
+            let entries = archive.read_sequence(start_index..self.feed.next_index()).map(|value| decode_entry(&value));
+            sources.push(Box::new(entries.filter(|entry: &T| !self.entries.contains_key(&entry.index()))));
+        }
+        merge_sorted(sources, |entry| entry.feed_index().get())
     }
 
     /// Returns an entry that is in memory, as every unfinished one is.
@@ -233,7 +300,7 @@ impl<T: HistoryEntry> History<T> {
     }
 
     pub fn has_changes(&self) -> bool {
-        !self.changed_indices.is_empty()
+        !self.changed_indices.is_empty() || self.feed.has_changes()
     }
 
     pub fn drain_changes(&mut self) -> impl Iterator<Item = &T> {
@@ -241,7 +308,7 @@ impl<T: HistoryEntry> History<T> {
         indices.sort_unstable();
         indices.dedup();
         indices.into_iter().map(|index| &*self.entries[&index]).inspect(|entry| {
-            if let Some(class) = entry.classify_result() {
+            if let Some(class) = entry.classify_result().filter(|_| entry.feed_index() != FeedIndex::Pending) {
                 self.partitions[class as usize].waiting_indices.insert(entry.index());
             }
         })
@@ -310,7 +377,7 @@ impl<T: HistoryEntry> History<T> {
                 previous_archive: previous.get_archive(class),
                 previous_records: entries.map(encode_record).collect(),
                 is_unarchived: &|index| self.entries.contains_key(&index),
-                list_keys: |value| encode_record(&decode_entry::<T>(value)).keys,
+                decode_record: |value| encode_record(&decode_entry::<T>(value)),
                 get_resolved_at_ms: &|value| get_resolved_at(&decode_entry(value)).unwrap_or_default().0,
             };
             Some(archive.rebuild_segment(segment, &input, writer))
@@ -369,7 +436,7 @@ impl<T: HistoryEntry> History<T> {
             }
             return Some(record);
         };
-        if encode_value(&archived) == record.value {
+        if encode_entry(&archived) == record.value {
             self.remove_entry(index);
         }
         None
@@ -385,6 +452,7 @@ impl<T: HistoryEntry> History<T> {
 
     fn remove_entry(&mut self, index: u64) {
         let entry = self.entries.remove(&index).expect("a finished entry is in memory until its batch ends");
+        self.feed.untrack_entry(entry.feed_index());
         if self.indices_by_hash.get(&entry.payment_hash()) == Some(&index) {
             self.indices_by_hash.remove(&entry.payment_hash());
         }
@@ -426,6 +494,7 @@ mod tests {
             accepted_at: None,
             resolved_at: None,
             deadline: None,
+            extension: Default::default(),
         }
     }
 
@@ -486,8 +555,7 @@ mod tests {
         for states in [states, [states[1], states[0]]] {
             let mut history = open_history(&Arc::default(), None);
             for record in states.map(|state| build_invoice(0, state)) {
-                let keys = list_keys(&record).map(|key| encode_value(&key)).collect();
-                let record = NewRecord { index: 0, keys, times: record.get_times(), value: encode_value(&record) };
+                let record = encode_record(&record);
                 let job = history.partitions[ResultClass::Paid as usize].archive.start_batch(vec![record]);
                 history.finish_job(ResultClass::Paid, job.run());
             }

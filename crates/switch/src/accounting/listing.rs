@@ -56,7 +56,59 @@ fn read_page<T: HistoryEntry, S: PartialEq, V>(
     Page { items, next_index, warnings: history.list_damage().map(String::from).collect() }
 }
 
+/// Returns at most `limit` entries of the feed. The page's `next_index` is never `None`.
+fn read_feed_page<T: HistoryEntry, V>(
+    history: &History<T>,
+    (start_index, limit): (u64, usize),
+    classes: &[ResultClass],
+    to_view: fn(&T) -> V,
+) -> Page<V> {
+    let mut entries = Vec::from_iter(history.list_feed(start_index, classes).take(limit + 1));
+    let next_entry = if entries.len() > limit { entries.pop() } else { None };
+    let end_index = history.feed.next_index().max(start_index);
+    let next_index = next_entry.and_then(|entry| entry.feed_index().get()).unwrap_or(end_index);
+    let losses = history.feed.list_losses(start_index..next_index).map(|index| {
+        format!(
+            "the node lost data before feed index {index}: earlier {} may be missing or may be listed again",
+            T::NAME
+        )
+    });
+    let is_incomplete = (entries.len() as u64) < next_index - start_index
+        && classes.iter().any(|class| history.get_archive(*class).has_dropped_records());
+    let retention = is_incomplete
+        .then(|| format!("retention may have dropped {} from feed index {start_index} to {next_index}", T::NAME));
+    let warnings = losses.chain(retention).chain(history.list_damage().map(String::from)).collect();
+    Page { items: entries.iter().map(to_view).collect(), next_index: Some(next_index), warnings }
+}
+
 impl Switch {
+    /// Returns the settled invoices from `settle_index` on, and the index at which the feed continues.
+    pub fn read_settlements(&self, settle_index: u64, limit: usize) -> Page<InvoiceView> {
+        let history = self.state.invoices.history();
+        read_feed_page(history, (settle_index, limit), &[ResultClass::Paid], |record| record.to_view())
+    }
+
+    /// Returns the finished payments from `result_index` on, and the index at which the feed continues.
+    pub fn read_payment_results(&self, result_index: u64, limit: usize) -> Page<PaymentView> {
+        let history = self.state.payments.history();
+        read_feed_page(history, (result_index, limit), &ResultClass::ALL, |record| record.to_view())
+    }
+
+    pub fn next_settle_index(&self) -> u64 {
+        self.state.invoices.history().feed.next_index()
+    }
+
+    pub fn next_result_index(&self) -> u64 {
+        self.state.payments.history().feed.next_index()
+    }
+
+    /// Call it at each grant. `has_all_writes` means that a witness or the ledger vouches for the disk.
+    pub(crate) fn open_feeds(&mut self, has_all_writes: bool, follows_loss: bool) {
+        let (incarnation, is_continuous) = (self.get_disk_incarnation(), has_all_writes && !follows_loss);
+        self.state.invoices.history_mut().open_feed(incarnation, is_continuous, follows_loss);
+        self.state.payments.history_mut().open_feed(incarnation, is_continuous, follows_loss);
+    }
+
     pub fn query_invoices(&self, query: &ListQuery<InvoiceStatus>) -> Page<InvoiceView> {
         let classes: &[_] = match query.status {
             Some(InvoiceStatus::Open | InvoiceStatus::Accepted) => &[],

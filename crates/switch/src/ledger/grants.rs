@@ -89,9 +89,13 @@ impl Switch {
     pub(super) fn handle_ownership(&mut self, ownership: Ownership) {
         match ownership {
             Ownership::Granted(grant) => {
-                if let DiskClaim::Takeover(_) = std::mem::take(&mut self.state.ownership.disk_claim) {
+                let is_takeover =
+                    matches!(std::mem::take(&mut self.state.ownership.disk_claim), DiskClaim::Takeover(_));
+                if is_takeover {
                     self.start_takeover_grace();
                 }
+                let has_all_writes =
+                    !self.is_disk_unconfirmed() && (is_takeover || self.state.ownership.have_predecessors_ended());
                 self.recovery_session.record_grant(self.context.now());
                 // The first process after a known loss expects to lack the token of its lost period.
                 let has_missed_write = self.state.ownership.disk_tokens.handle_grant(grant.body.incarnation)
@@ -114,6 +118,9 @@ impl Switch {
                 if has_missed_grant {
                     self.withdraw_acceptances();
                 }
+                let follows_loss =
+                    has_missed_grant || has_missed_write || (self.is_disk_unconfirmed() && self.has_known_loss());
+                self.open_feeds(has_all_writes, follows_loss);
                 self.store_grant_time();
                 self.state.recovery.take_last_results();
                 self.ledger.subscribe(&mut self.context, self.state.received_settles.get_next_index());

@@ -62,6 +62,11 @@ impl NodeOwnership {
         self.record.instances.len() > MAX_PREDECESSOR_COUNT
     }
 
+    /// Returns whether a witness has shown, at each start since the last grant, that the disk has every write.
+    pub fn have_predecessors_ended(&self) -> bool {
+        self.record.instances.iter().rev().skip(1).all(|(_, has_ended)| *has_ended)
+    }
+
     /// Drops the older half of the processes, except `granted_id`. The others have no connection on which they could
     /// still get a grant.
     pub fn prune_instances(&mut self, granted_id: Option<InstanceId>) {

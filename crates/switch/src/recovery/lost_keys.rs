@@ -49,7 +49,7 @@ impl Switch {
         }
     }
 
-    fn has_known_loss(&self) -> bool {
+    pub(crate) fn has_known_loss(&self) -> bool {
         let recovery = &self.state.recovery;
         recovery.lost_period() != LostPeriod::default() && !recovery.record().may_be_new_node
     }

@@ -221,6 +221,8 @@ impl Switch {
         };
         state.recovery.mark_stale(lost_period, may_be_new_node);
         state.recovery.set_first_new_incarnation(state.ownership.get_min_incarnation());
+        state.invoices.history_mut().feed.record_loss();
+        state.payments.history_mut().feed.record_loss();
         state.invoices.mark_stored_invoices_unknown(context);
         state.payments.mark_results_unknown(context);
         for htlc in state.circuits.list_orphans().collect::<Vec<_>>() {

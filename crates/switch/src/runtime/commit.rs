@@ -96,6 +96,10 @@ impl Switch {
         }
     }
 
+    pub fn has_unsaved_changes(&self) -> bool {
+        self.state.has_changes()
+    }
+
     /// Reports that the records through `sequence` are durable.
     pub fn set_durable_sequence(&mut self, sequence: Sequence) {
         self.context.outbox.set_durable_sequence(sequence);

@@ -10,15 +10,15 @@ use sablewire_proto::{
 };
 
 use crate::{
-    accounting::{HistoryManifest, TotalsDelta, TotalsRecord},
+    accounting::{FeedRecord, HistoryManifest, TotalsDelta, TotalsRecord},
     channel::{LinkEvent, LinkInfo},
     forwarding::{Fingerprint, HtlcKey, IncomingDelta, IncomingHtlc, OutgoingDelta, OutgoingHtlc},
     ledger::{OwnershipRecord, ReceivedSettlesRecord, SignedCheckpoint},
     policy::{AdmissionEvent, ReplayTag},
-    receiving::InvoiceRecord,
+    receiving::{InvoiceExtension, InvoiceRecord},
     recovery::RecoveryRecord,
     runtime::NodeTime,
-    sending::{DeadlineTerms, OwnSettle, PaidInvoice, PaymentRecord},
+    sending::{DeadlineTerms, OwnSettle, PaidInvoice, PaymentExtension, PaymentRecord},
 };
 
 /// The format that this release writes. It reads every earlier one.
@@ -116,4 +116,10 @@ pub(crate) enum Entry<'a> {
     OutgoingDelta(HtlcKey, OutgoingDelta) = 38,
     /// Follows each active `Payment`.
     DeadlineTerms(u64, DeadlineTerms) = 39,
+    /// Follows the `Invoice` with this index.
+    InvoiceExtension(u64, Cow<'a, InvoiceExtension>) = 60,
+    /// Follows the `Payment` with this index.
+    PaymentExtension(u64, Cow<'a, PaymentExtension>) = 61,
+    InvoiceFeed(Cow<'a, FeedRecord>) = 62,
+    PaymentFeed(Cow<'a, FeedRecord>) = 63,
 }

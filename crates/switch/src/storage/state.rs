@@ -12,12 +12,12 @@ use super::{
     legacy::{format1, format2},
 };
 use crate::{
-    accounting::{Accounting, Counter},
+    accounting::{Accounting, Counter, HistoryEntry},
     channel::{LinkInfo, LinkTable},
     forwarding::{CircuitMap, Extent, HtlcKey, HtlcRef, Successor},
     ledger::{LedgerCheckpoint, NodeOwnership, ReceivedSettles},
     policy::AdmissionControl,
-    receiving::{InvoiceRegistry, InvoiceState},
+    receiving::{InvoiceRecord, InvoiceRegistry, InvoiceState},
     recovery::{Recovery, ResultIndex},
     runtime::{Context, NodeTime, Sequence},
     sending::{Attempt, OutboundPayments, OwnSettleTable, PaymentRecord},
@@ -268,7 +268,9 @@ impl State {
         }
         write(Entry::ArchivedInvoices(Box::new(invoices.history().build_manifest())));
         write(Entry::ArchivedPayments(Box::new(payments.history().build_manifest())));
-        invoices.history().list_live().for_each(|invoice| write(Entry::Invoice(Borrowed(invoice))));
+        write(Entry::InvoiceFeed(Borrowed(invoices.history().feed.record())));
+        write(Entry::PaymentFeed(Borrowed(payments.history().feed.record())));
+        invoices.history().list_live().flat_map(list_invoice_entries).for_each(&mut write);
         payments.history().list_live().flat_map(list_payment_entries).for_each(&mut write);
         self.own_settles.iter().for_each(|(key, settle)| write(Entry::OwnSettle(*key, Some(Borrowed(settle)))));
         payments.paid_invoices().iter().for_each(|invoice| write(Entry::PaidInvoice(*invoice)));
@@ -311,7 +313,13 @@ impl State {
             Extent::Whole => write_htlc_entries(circuits, htlc, &mut write),
             Extent::Delta => write(build_htlc_delta(circuits, htlc).expect("a removal changes the whole record")),
         });
-        self.invoices.drain_changes().for_each(|invoice| write(Entry::Invoice(Borrowed(invoice))));
+        if let Some(record) = self.invoices.history_mut().feed.take_change() {
+            write(Entry::InvoiceFeed(Borrowed(record)));
+        }
+        if let Some(record) = self.payments.history_mut().feed.take_change() {
+            write(Entry::PaymentFeed(Borrowed(record)));
+        }
+        self.invoices.drain_changes().flat_map(list_invoice_entries).for_each(&mut write);
         self.payments.drain_changes().flat_map(list_payment_entries).for_each(&mut write);
         for key in self.own_settles.take_changes() {
             write(Entry::OwnSettle(key, self.own_settles.get(key).map(Borrowed)));
@@ -374,6 +382,14 @@ impl State {
                 check_node_id(context, record.invoice.receiver)?;
                 self.invoices.restore_invoice(record.into_owned());
             }
+            Entry::InvoiceExtension(index, extension) => {
+                self.invoices.history_mut().restore_extension(index, extension.into_owned())
+            }
+            Entry::PaymentExtension(index, extension) => {
+                self.payments.history_mut().restore_extension(index, extension.into_owned())
+            }
+            Entry::InvoiceFeed(record) => self.invoices.history_mut().feed.restore_record(record.into_owned()),
+            Entry::PaymentFeed(record) => self.payments.history_mut().feed.restore_record(record.into_owned()),
             Entry::Payment(record) => self.payments.restore_payment(record.into_owned()),
             Entry::AttemptDetails { payment_index, final_expiry, preimage } => {
                 if let Some(attempt) = self.payments.get_attempt_mut(payment_index) {
@@ -442,7 +458,15 @@ fn write_htlc_entries(circuits: &CircuitMap, htlc: HtlcRef, write: &mut impl FnM
     }
 }
 
+fn list_invoice_entries(record: &InvoiceRecord) -> impl Iterator<Item = Entry<'_>> {
+    let extension =
+        record.find_stored_extension().map(|fields| Entry::InvoiceExtension(record.index, Borrowed(fields)));
+    std::iter::once(Entry::Invoice(Borrowed(record))).chain(extension)
+}
+
 fn list_payment_entries(record: &PaymentRecord) -> impl Iterator<Item = Entry<'_>> {
+    let extension =
+        record.find_stored_extension().map(|fields| Entry::PaymentExtension(record.index, Borrowed(fields)));
     let attempt = record.active().and_then(|active| active.attempt.as_ref());
     let details = attempt.map(|&Attempt { final_expiry, preimage, .. }| Entry::AttemptDetails {
         payment_index: record.index,
@@ -452,7 +476,7 @@ fn list_payment_entries(record: &PaymentRecord) -> impl Iterator<Item = Entry<'_
     let expiry = record.active().and_then(|active| active.reservation_expiry);
     let reservation = expiry.map(|expiry| Entry::GrantedReservation { payment_index: record.index, expiry });
     let terms = record.active().map(|active| Entry::DeadlineTerms(record.index, active.deadline_terms));
-    std::iter::once(Entry::Payment(Borrowed(record))).chain(details).chain(reservation).chain(terms)
+    std::iter::once(Entry::Payment(Borrowed(record))).chain(extension).chain(details).chain(reservation).chain(terms)
 }
 
 fn build_htlc_entry(circuits: &CircuitMap, htlc: HtlcRef) -> Entry<'_> {

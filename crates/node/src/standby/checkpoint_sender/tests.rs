@@ -224,6 +224,7 @@ async fn result_file_is_sent_again_after_a_transient_read_error() {
     let (mut session, directory) = (TestSession::start(&[]).await, FaultyDirectory::default());
     let mut archive = Archive::new(Arc::new(directory.clone()), "test".into());
     let job = archive.start_batch(vec![NewRecord {
+        sequence: None,
         index: 0,
         keys: vec![vec![1]],
         times: Default::default(),

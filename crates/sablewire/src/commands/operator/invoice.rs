@@ -11,6 +11,9 @@ use crate::{
 #[derive(clap::Args)]
 pub struct Arguments {
     amount_msat: Msat,
+    /// A unique name. The same command then prints the same invoice again.
+    #[arg(long)]
+    label: Option<String>,
     /// Text for the payer, at most 400 bytes.
     #[arg(long, default_value_t)]
     description: String,
@@ -33,9 +36,10 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
-    let Arguments { amount_msat, description, expiry_ms, payment_hash, min_claim_window_ms, .. } = arguments;
+    let Arguments { amount_msat, label, description, expiry_ms, payment_hash, min_claim_window_ms, .. } = arguments;
     let hold = arguments.hold_ms.map(|duration_ms| Hold { duration_ms, action: HoldAction::Wait });
-    let request = InvoiceRequest { amount_msat, description, expiry_ms, hold, payment_hash, min_claim_window_ms };
+    let request =
+        InvoiceRequest { amount_msat, label, description, expiry_ms, hold, payment_hash, min_claim_window_ms };
     let invoice = arguments.node.call_api(async |client| client.create_invoice(&request).await)?;
     if arguments.format.json { print_json(&invoice) } else { Ok(write_stdout((invoice.text + "\n").as_bytes())?) }
 }

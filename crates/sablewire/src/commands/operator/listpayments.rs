@@ -13,6 +13,12 @@ pub struct Arguments {
     /// pending, settled or failed.
     #[arg(long, value_parser = parse_variant::<PaymentStatus>)]
     status: Option<PaymentStatus>,
+    /// The finished payments from this index on, in the order of their results.
+    #[arg(long, conflicts_with_all = ListOptions::FILTER_IDS)]
+    result_index: Option<u64>,
+    /// Wait up to 30 s for a result.
+    #[arg(long, requires = "result_index")]
+    wait: bool,
     #[command(flatten)]
     list: ListOptions,
     #[command(flatten)]
@@ -23,11 +29,16 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> CommandResult {
     let query = arguments.list.to_query(arguments.status);
-    let page = arguments
-        .node
-        .query_history(async |client| fill_page(query, async |query| client.query_payments(query).await).await)?;
+    let page = arguments.node.query_history(async |client| match arguments.result_index {
+        Some(index) => client.read_payment_results(index, query.limit, arguments.wait).await,
+        None => fill_page(query, async |query| client.query_payments(query).await).await,
+    })?;
+    let (index_column, index_option) = match arguments.result_index {
+        Some(_) => (("RESULT_INDEX", "/result_index"), "--result-index"),
+        None => (("INDEX", "/index"), "--start-index"),
+    };
     let columns = &[
-        ("INDEX", "/index"),
+        index_column,
         ("STATUS", "/status"),
         ("AMOUNT_MSAT", "/amount_msat"),
         ("SUCCESS_FEE_MSAT", "/success_fee_msat"),
@@ -36,5 +47,5 @@ pub fn run(arguments: Arguments) -> CommandResult {
         ("FAILURE", "/failure_reason"),
         ("IDEMPOTENCY_KEY", "/idempotency_key"),
     ];
-    arguments.format.print_page(&page, columns)
+    arguments.format.print_page_with_option(&page, columns, index_option)
 }

@@ -1,34 +1,31 @@
 //! The node's invoices and their states.
 
+mod creation;
 mod record;
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use rand::Rng;
 use record::{LockTerms, ReservationState};
-use sablewire_api::{CommandError, Hold, HoldAction, InvoiceRequest, InvoiceView};
+use sablewire_api::{CommandError, HoldAction};
 use sablewire_archive::Directory;
 use sablewire_proto::{
-    LockHash, MAX_AMOUNT, MAX_EXPIRY_TICKS, MAX_HOLD_TICKS, Msat, PayerId, PaymentHash, PaymentSecret, Preimage, Tick,
-    invoice::{InvoiceError, InvoiceTerms, LockRequest, MAX_DESCRIPTION_BYTES},
+    MAX_EXPIRY_TICKS, PayerId, PaymentHash, PaymentSecret, Tick,
+    invoice::InvoiceTerms,
     lock::{LockKind, PaymentId, Reservation},
     onion::FailureCode,
     proof::{Htlc, SettledHtlc},
 };
 
 use crate::{
-    accounting::{History, ResultClass},
+    accounting::History,
     forwarding::{HtlcKey, MIN_EXPIRY_TICKS},
     recovery::LostPeriod,
     resolution::measure_ms_until_margin,
     runtime::{Context, Output, Task},
 };
 
-pub(crate) use record::{InvoiceRecord, InvoiceState};
+pub(crate) use record::{InvoiceExtension, InvoiceRecord, InvoiceState};
 
-const DEFAULT_EXPIRY_MS: u64 = 3_600_000;
-/// Sets the default of `min_claim_window_ms`.
-const MSAT_PER_CLAIM_WINDOW_SECOND: u64 = 100_000_000;
 /// A later expiry is awaited in several steps.
 const MAX_EXPIRY_DELAY_MS: u64 = 30 * 86_400_000;
 
@@ -56,43 +53,6 @@ impl InvoiceRegistry {
     pub fn find_record(&self, payment_hash: &PaymentHash) -> Result<InvoiceRecord, CommandError> {
         let record = self.history.find_by_hash(payment_hash);
         record.ok_or_else(|| CommandError::NotFound(format!("no invoice has payment_hash {payment_hash}")))
-    }
-
-    /// Creates all invoices or none. The error has the index of the first refused request. `tick_ms` is `None` until
-    /// the ledger has answered.
-    pub fn create_invoices(
-        &mut self,
-        context: &mut Context,
-        requests: Vec<InvoiceRequest>,
-        tick_ms: Option<u64>,
-    ) -> Result<Vec<InvoiceView>, (usize, CommandError)> {
-        for (index, request) in requests.iter().enumerate() {
-            validate_request(request, tick_ms).map_err(|message| (index, CommandError::InvalidArgument(message)))?;
-            if let Some(hash) = request.payment_hash
-                && (self.history.find_by_hash(&hash).is_some()
-                    || requests[..index].iter().any(|earlier| earlier.payment_hash == Some(hash)))
-            {
-                return Err((index, CommandError::Conflict(format!("an invoice with payment_hash {hash} exists"))));
-            }
-            if let Some((hash, damage)) = request.payment_hash.zip(self.history.list_damage().next())
-                && self
-                    .history
-                    .get_archive(ResultClass::Paid)
-                    .list_gaps()
-                    .any(|gap| gap.expires_at_ms > context.clock.wall_time().0)
-            {
-                return Err((
-                    index,
-                    CommandError::Conflict(format!("an invoice with payment_hash {hash} may exist: {damage}")),
-                ));
-            }
-        }
-        let limit = context.config.history_limit;
-        if (self.open_count - self.expired_indices.len()) / 2 > limit {
-            let message = format!("open invoices exceed twice the history_limit of {limit}");
-            return Err((0, CommandError::Unavailable(message)));
-        }
-        Ok(requests.into_iter().map(|request| self.insert_invoice(context, request)).collect())
     }
 
     /// Returns the invoice that `htlc` pays in full.
@@ -285,7 +245,10 @@ impl InvoiceRegistry {
     pub fn set_state(&mut self, context: &mut Context, index: u64, state: InvoiceState) {
         let may_be_paid = !context.is_disk_verified && index < self.history.first_new_index();
         self.history.load_entry(index);
-        let Some(record) = self.history.get_mut(index) else { return };
+        if self.history.get(index).is_none() {
+            return;
+        }
+        let record = self.history.update_feed(index, state == InvoiceState::Settled);
         record.is_provisional = may_be_paid && state == InvoiceState::Cancelled;
         let is_final = state.is_final();
         self.expired_indices.remove(&index);
@@ -333,46 +296,6 @@ impl InvoiceRegistry {
             }
         }
     }
-
-    fn insert_invoice(&mut self, context: &mut Context, request: InvoiceRequest) -> InvoiceView {
-        let InvoiceRequest { amount_msat, description, expiry_ms, hold, payment_hash, min_claim_window_ms } = request;
-        let own_preimage = Preimage(context.rng.random());
-        let (payment_hash, preimage, lock_kind, default_action) = match payment_hash {
-            Some(payment_hash) => (payment_hash, None, LockKind::Plain, HoldAction::Wait),
-            None => (own_preimage.compute_hash(), Some(own_preimage), LockKind::Attempt, HoldAction::Settle),
-        };
-        let (hold, now) = (hold.unwrap_or(Hold { duration_ms: 0, action: default_action }), context.clock.wall_time());
-        let default_window_ms = (amount_msat.0 / MSAT_PER_CLAIM_WINDOW_SECOND * 1000).try_into().unwrap_or(u32::MAX);
-        // An application that decides the hold has until the expiry.
-        let min_claim_window_ms =
-            (hold.action != HoldAction::Wait).then(|| min_claim_window_ms.unwrap_or(default_window_ms));
-        let record = InvoiceRecord {
-            index: self.history.next_index(),
-            invoice: InvoiceTerms {
-                receiver: context.node_id,
-                payment_hash,
-                payment_secret: context.keyring.derive_payment_secret(&payment_hash),
-                amount_msat,
-                created_at_ms: now,
-                expires_at_ms: now.add_ms(expiry_ms.unwrap_or(DEFAULT_EXPIRY_MS)),
-                hold_ms: hold.duration_ms,
-                description,
-            },
-            lock_terms: LockRequest { kind: lock_kind, min_claim_window_ms }.into(),
-            preimage,
-            hold_action: hold.action,
-            state: InvoiceState::Open,
-            is_provisional: false,
-            accepted_at: None,
-            resolved_at: None,
-            deadline: None,
-        };
-        let view = record.to_view();
-        schedule_expiry(context, &record);
-        self.open_count += 1;
-        self.history.insert(record);
-        view
-    }
 }
 
 /// Checks that the invoice `record` can accept the matching `htlc`. If `is_retry`, that may replace the accepted one.
@@ -415,35 +338,4 @@ fn schedule_expiry(context: &mut Context, record: &InvoiceRecord) {
     let start = context.clock.retention_time().max(created_at_ms).min(context.clock.wall_time());
     let delay_ms = if record.is_reservation_cancelled() { 0 } else { expires_at_ms.ms_since(start) };
     context.schedule_after(Task::Invoice { index: record.index }, delay_ms.min(MAX_EXPIRY_DELAY_MS));
-}
-
-fn validate_request(request: &InvoiceRequest, tick_ms: Option<u64>) -> Result<(), String> {
-    let InvoiceRequest { amount_msat, ref description, hold, payment_hash, .. } = *request;
-    if !(Msat(1)..=MAX_AMOUNT).contains(&amount_msat) {
-        return Err(format!("amount_msat {amount_msat} is outside 1 to {MAX_AMOUNT}"));
-    }
-    if description.len() > MAX_DESCRIPTION_BYTES {
-        return Err(InvoiceError::DescriptionTooLong(description.len()).to_string());
-    }
-    if let Some((Hold { duration_ms, .. }, tick_ms)) = hold.zip(tick_ms)
-        && let limit_ms = MAX_HOLD_TICKS.saturating_mul(tick_ms)
-        && duration_ms > limit_ms
-    {
-        return Err(format!(
-            "hold.duration_ms {duration_ms} exceeds {limit_ms}, the longest hold that an HTLC's expiry can cover"
-        ));
-    }
-    let awaits_application = hold.map_or(payment_hash.is_some(), |hold| hold.action == HoldAction::Wait);
-    if let Some(window_ms) = request.min_claim_window_ms.filter(|_| awaits_application || payment_hash.is_some()) {
-        return Err(format!(
-            "min_claim_window_ms {window_ms} needs an invoice without payment_hash and hold.action wait"
-        ));
-    }
-    match payment_hash {
-        Some(_) if hold.is_some_and(|hold| hold.action == HoldAction::Settle) => {
-            Err("hold.action settle needs the preimage; omit payment_hash".into())
-        }
-        Some(payment_hash) => LockHash::validate_plain(payment_hash),
-        None => Ok(()),
-    }
 }

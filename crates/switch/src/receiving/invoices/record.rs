@@ -10,7 +10,7 @@ use sablewire_proto::{
 };
 
 use crate::{
-    accounting::{HistoryEntry, ResultClass},
+    accounting::{FeedIndex, HistoryEntry, ResultClass},
     forwarding::HtlcKey,
 };
 
@@ -134,6 +134,14 @@ pub(crate) struct InvoiceRecord {
     pub resolved_at: Option<Timestamp>,
     /// The accepted HTLC's expiry, and an estimate of the last time at which it can be settled.
     pub deadline: Option<(Tick, Timestamp)>,
+    #[borsh(skip)]
+    pub extension: InvoiceExtension,
+}
+
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct InvoiceExtension {
+    pub label: Option<Box<str>>,
+    pub settle_index: FeedIndex,
 }
 
 impl InvoiceRecord {
@@ -162,6 +170,9 @@ impl InvoiceRecord {
     pub fn to_view(&self) -> InvoiceView {
         InvoiceView {
             index: self.index,
+            label: self.extension.label.as_deref().map(String::from),
+            settle_index: self.extension.settle_index.get(),
+            text: None,
             invoice: self.invoice.clone().into_invoice(self.lock_terms.get_request()),
             status: match self.state {
                 InvoiceState::Open => InvoiceStatus::Open,
@@ -184,6 +195,23 @@ impl InvoiceRecord {
 impl HistoryEntry for InvoiceRecord {
     const NAME: &str = "invoices";
     const IS_REVISABLE: bool = true;
+    type Extension = InvoiceExtension;
+
+    fn extension(&self) -> &InvoiceExtension {
+        &self.extension
+    }
+
+    fn extension_mut(&mut self) -> &mut InvoiceExtension {
+        &mut self.extension
+    }
+
+    fn feed_index(&self) -> FeedIndex {
+        self.extension.settle_index
+    }
+
+    fn feed_index_mut(&mut self) -> &mut FeedIndex {
+        &mut self.extension.settle_index
+    }
 
     fn index(&self) -> u64 {
         self.index
@@ -194,7 +222,7 @@ impl HistoryEntry for InvoiceRecord {
     }
 
     fn idempotency_key(&self) -> Option<&str> {
-        None
+        self.extension.label.as_deref()
     }
 
     fn classify_result(&self) -> Option<ResultClass> {

@@ -44,7 +44,9 @@ use crate::{
 
 pub(crate) use attempt::PlannedAttempt;
 pub(crate) use deadline::DeadlineTerms;
-pub(crate) use record::{ActivePayment, Attempt, PaymentRecord, PaymentState, compute_default_fee_limit};
+pub(crate) use record::{
+    ActivePayment, Attempt, PaymentExtension, PaymentRecord, PaymentState, compute_default_fee_limit,
+};
 pub(crate) use request_checks::validate_request;
 pub(crate) use reservation::compute_reservation_expiry;
 pub(crate) use route::compute_default_expiry;
@@ -181,6 +183,7 @@ impl OutboundPayments {
             upfront_fee: Msat::ZERO,
             created_at: context.clock.wall_time(),
             resolved_at: None,
+            extension: PaymentExtension::default(),
         };
         let view = record.to_view();
         self.history.insert(record);
@@ -416,6 +419,7 @@ impl OutboundPayments {
         self.withheld_failures.remove(&index);
         let Some(record) = self.history.get_mut(index).filter(|record| record.active().is_some()) else { return };
         (record.state, record.resolved_at) = (state, Some(context.clock.wall_time()));
+        let record = self.history.update_feed(index, true);
         context.outbox.push_durable(Output::PaymentResolved(Box::new(record.to_view())));
         self.active_count -= 1;
         self.window.finish_payment(index);
@@ -471,6 +475,7 @@ impl OutboundPayments {
             self.history.get_mut(index)
         {
             record.state = PaymentState::OutcomeUnknown;
+            let record = self.history.update_feed(index, true);
             context.outbox.push_durable(Output::PaymentResolved(Box::new(record.to_view())));
         }
     }

@@ -18,7 +18,7 @@ use super::{
     prepayment::QuoteHistory,
 };
 use crate::{
-    accounting::{HistoryEntry, ResultClass},
+    accounting::{FeedIndex, HistoryEntry, ResultClass},
     runtime::NodeTime,
 };
 
@@ -45,6 +45,13 @@ pub(crate) struct PaymentRecord {
     pub upfront_fee: Msat,
     pub created_at: Timestamp,
     pub resolved_at: Option<Timestamp>,
+    #[borsh(skip)]
+    pub extension: PaymentExtension,
+}
+
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct PaymentExtension {
+    pub result_index: FeedIndex,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -257,6 +264,7 @@ impl PaymentRecord {
         };
         PaymentView {
             index: self.index,
+            result_index: self.extension.result_index.get(),
             idempotency_key: self.idempotency_key.clone(),
             payment_hash: self.payment_hash,
             receiver: self.receiver,
@@ -281,6 +289,23 @@ impl PaymentRecord {
 impl HistoryEntry for PaymentRecord {
     const NAME: &str = "payments";
     const IS_REVISABLE: bool = false;
+    type Extension = PaymentExtension;
+
+    fn extension(&self) -> &PaymentExtension {
+        &self.extension
+    }
+
+    fn extension_mut(&mut self) -> &mut PaymentExtension {
+        &mut self.extension
+    }
+
+    fn feed_index(&self) -> FeedIndex {
+        self.extension.result_index
+    }
+
+    fn feed_index_mut(&mut self) -> &mut FeedIndex {
+        &mut self.extension.result_index
+    }
 
     fn index(&self) -> u64 {
         self.index

@@ -218,6 +218,7 @@ impl Migration {
             accepted_at,
             resolved_at,
             deadline,
+            extension: Default::default(),
         }))
     }
 
@@ -241,6 +242,7 @@ impl Migration {
                 _ => PaymentState::OutcomeUnknown,
             },
             is_provisional: false,
+            extension: Default::default(),
             attempt_count: payment.attempt_count,
             hop_count: payment.hop_count,
             upfront_fee: payment.upfront_fee,

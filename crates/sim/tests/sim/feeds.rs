@@ -1,0 +1,108 @@
+//! The feeds of settlements and of payment results, and the labels of invoices.
+
+use sablewire_api::{CommandError, HoldAction::*, InvoiceRequest, InvoiceStatus, InvoiceView, PaymentStatus};
+use sablewire_proto::{Msat, PaymentHash};
+use sablewire_scenario::FaultAction::*;
+use sablewire_sim::World;
+
+use crate::support::*;
+
+fn start_archiving_line() -> World {
+    start_network(&[[A, B], [B, C]], |config| (config.switch.result_batch_size, config.wal.min_record_count) = (2, 1))
+}
+
+/// Returns the settled hashes from `index` on and the number of warnings, and advances `index`.
+fn consume_settlements(world: &mut World, index: &mut u64) -> (Vec<PaymentHash>, usize) {
+    let page = world.execute_command(C, |switch| switch.read_settlements(*index, 100)).unwrap();
+    *index = page.next_index.unwrap();
+    (page.items.iter().map(|view| view.invoice.payment_hash).collect(), page.warnings.len())
+}
+
+fn settle_payments(world: &mut World, count: usize) -> Vec<PaymentHash> {
+    let hashes = (0..count).map(|_| send_payment(world, &[A, B, C], Settle, 0)).collect();
+    world.run_for(1000);
+    hashes
+}
+
+fn create_labelled_invoice(world: &mut World, label: &str, amount_msat: Msat) -> Result<InvoiceView, CommandError> {
+    let request = InvoiceRequest { label: Some(label.into()), amount_msat, ..InvoiceRequest::default() };
+    world.execute_command(C, |switch| switch.create_invoice(request)).unwrap()
+}
+
+#[test]
+fn settlements_are_consecutive_in_their_own_order_across_restarts() {
+    let (mut world, mut index) = (start_archiving_line(), 0);
+    let invoices = [(); 9].map(|()| create_invoice(&mut world, C, build_request(Settle, 0)));
+    for invoice in invoices.iter().rev() {
+        pay_invoice(&mut world, &[A, B, C], invoice, None);
+        world.run_for(1000);
+        assert_eq!(consume_settlements(&mut world, &mut index), (vec![invoice.payment_hash], 0));
+        world.inject_fault(C, Kill, 0);
+        world.run_for(1000);
+    }
+    assert_eq!(index, 9);
+    assert!(world.find_switch(C).unwrap().list_result_segments().next().is_some());
+    let expected = Vec::from_iter(invoices.iter().rev().map(|invoice| invoice.payment_hash));
+    assert_eq!(consume_settlements(&mut world, &mut 0), (expected, 0));
+    assert_promises(&mut world);
+}
+
+#[test]
+fn consumer_misses_no_settlement_after_a_data_loss_and_is_warned_once() {
+    for restore in list_restores().map(Some).chain([None]) {
+        let (mut world, mut index) = (start_archiving_line(), 0);
+        settle_payments(&mut world, 3);
+        world.back_up_disk(C);
+        settle_payments(&mut world, 5);
+        assert_eq!(consume_settlements(&mut world, &mut index).0.len(), 8);
+        match restore {
+            Some(restore) => restore_disk(&mut world, C, restore, 0),
+            None => world.inject_fault(C, EmptyDisk, 0),
+        }
+        world.run_for(3000);
+        for warning_count in [1, 0] {
+            let expected = settle_payments(&mut world, 2);
+            assert_eq!(consume_settlements(&mut world, &mut index), (expected, warning_count));
+            world.inject_fault(C, Kill, 0);
+            world.run_for(1000);
+        }
+        assert_promises(&mut world);
+    }
+}
+
+#[test]
+fn payment_results_follow_their_resolution_and_include_failures() {
+    let mut world = start_archiving_line();
+    let cases = [(Settle, 900), (Fail, 600), (Settle, 300), (Fail, 0)];
+    let hashes = cases.map(|(action, hold_ms)| send_payment(&mut world, &[A, B, C], action, hold_ms));
+    world.run_for(2000);
+    world.inject_fault(A, PowerLoss, 0);
+    world.run_for(1000);
+    let page = world.find_switch(A).unwrap().read_payment_results(1, 2);
+    let results = Vec::from_iter(page.items.iter().map(|view| (view.payment_hash, view.status)));
+    assert_eq!(results, [(hashes[2], PaymentStatus::Settled), (hashes[1], PaymentStatus::Failed)]);
+    assert_eq!(page.next_index, Some(3));
+    assert_promises(&mut world);
+}
+
+#[test]
+fn label_returns_its_invoice_from_memory_and_from_the_archive() {
+    let mut world = start_archiving_line();
+    let first = create_labelled_invoice(&mut world, "order 1", AMOUNT).unwrap();
+    assert_eq!(create_labelled_invoice(&mut world, "order 1", AMOUNT).unwrap(), first);
+    pay_invoice(&mut world, &[A, B, C], &first.invoice, None);
+    settle_payments(&mut world, 4);
+    world.inject_fault(C, PowerLoss, 0);
+    world.run_for(1000);
+    let repeat = create_labelled_invoice(&mut world, "order 1", AMOUNT).unwrap();
+    assert_eq!((repeat.invoice, repeat.status), (first.invoice, InvoiceStatus::Settled));
+    let result = create_labelled_invoice(&mut world, "order 1", Msat(5));
+    assert!(matches!(result, Err(CommandError::Conflict(message)) if message.contains("another amount_msat")));
+    for label in [String::new(), "x".repeat(129)] {
+        assert!(matches!(create_labelled_invoice(&mut world, &label, AMOUNT), Err(CommandError::InvalidArgument(_))));
+    }
+    let request = InvoiceRequest { label: Some("order 2".into()), ..build_request(Settle, 0) };
+    let result = world.execute_command(C, |switch| switch.create_invoices(vec![request; 2])).unwrap();
+    assert!(matches!(result, Err((1, CommandError::Conflict(_)))));
+    assert_eq!(world.find_switch(C).unwrap().find_invoice_by_label("order 2"), None);
+}
