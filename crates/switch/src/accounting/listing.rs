@@ -102,6 +102,11 @@ impl Switch {
         self.state.payments.history().feed.next_index()
     }
 
+    pub(crate) fn record_feed_loss(&mut self) {
+        self.state.invoices.history_mut().feed.record_loss();
+        self.state.payments.history_mut().feed.record_loss();
+    }
+
     /// Call it at each grant. `has_all_writes` means that a witness or the ledger vouches for the disk.
     pub(crate) fn open_feeds(&mut self, has_all_writes: bool, follows_loss: bool) {
         let (incarnation, is_continuous) = (self.get_disk_incarnation(), has_all_writes && !follows_loss);

@@ -196,11 +196,15 @@ impl Switch {
     /// Handles the peer's claim that this node has acknowledged updates of the channel `scid` that the disk lacks.
     pub(crate) fn record_unproven_loss(&mut self, scid: Scid) {
         self.state.links.get_mut(scid).mark_rebuilt();
+        if !self.state.recovery.is_channel_stale(scid) {
+            self.record_feed_loss();
+        }
         self.context.raise_alert(Alert::UnprovenDataLoss { scid });
     }
 
     fn mark_stale(&mut self, may_be_new_node: bool) {
         let may_be_resumed = self.ledger.has_seen_clock_step();
+        self.record_feed_loss();
         self.delay_rejected_swap_legs();
         self.withdraw_queued_claims();
         self.recovery_session.source_lists.clear();
@@ -221,8 +225,6 @@ impl Switch {
         };
         state.recovery.mark_stale(lost_period, may_be_new_node);
         state.recovery.set_first_new_incarnation(state.ownership.get_min_incarnation());
-        state.invoices.history_mut().feed.record_loss();
-        state.payments.history_mut().feed.record_loss();
         state.invoices.mark_stored_invoices_unknown(context);
         state.payments.mark_results_unknown(context);
         for htlc in state.circuits.list_orphans().collect::<Vec<_>>() {
