@@ -106,3 +106,20 @@ fn label_returns_its_invoice_from_memory_and_from_the_archive() {
     assert!(matches!(result, Err((1, CommandError::Conflict(_)))));
     assert_eq!(world.find_switch(C).unwrap().find_invoice_by_label("order 2"), None);
 }
+
+#[test]
+fn payment_outlasts_a_restart_of_its_receiver_and_fails_soon_if_that_stays_down() {
+    for (channel_count, outage_ms) in combine_cases([1, 2, 12], [50, 1900, 60_000]) {
+        // Each channel of the shop C has a forwarder of its own.
+        let forwarders = [B].into_iter().chain(D..).take(channel_count);
+        let mut world = start_network(&Vec::from_iter(forwarders.flat_map(|node| [[A, node], [node, C]])), |_| {});
+        let invoice = create_invoice(&mut world, C, build_request(Settle, 0));
+        world.inject_fault(C, Kill, outage_ms);
+        world.run_for(20);
+        pay_with_retries(&mut world, A, &invoice).unwrap();
+        world.run_for(2500);
+        let expected = if outage_ms < 2000 { PaymentStatus::Settled } else { PaymentStatus::Failed };
+        assert_eq!(get_status(&world, A, invoice.payment_hash), expected);
+        assert_promises(&mut world);
+    }
+}

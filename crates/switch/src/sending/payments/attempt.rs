@@ -115,6 +115,12 @@ impl ActivePayment {
         if let Ok(PricedRoute { unpaid_scid: Some(scid), .. }) = route {
             return Err(self.exclude_channel(scid, FailureCode::PrepaymentRequired.as_str()));
         }
+        if route.is_err()
+            && can_delay
+            && let Some(step) = self.retry_offline_channels()
+        {
+            return Err(step);
+        }
         route.map_err(|limit| match limit {
             _ if !self.has_refreshed_graph && self.last_failure.is_none() => Step::RefreshGraph,
             Limit::Fee => Step::FailAtLimit("fee_limit_exceeded", limit),

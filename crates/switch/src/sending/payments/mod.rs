@@ -6,6 +6,7 @@ mod prepayment;
 mod record;
 mod request_checks;
 mod reservation;
+mod restarts;
 mod route;
 mod send_window;
 
@@ -378,6 +379,7 @@ impl OutboundPayments {
             failure,
             step,
         );
+        let step = active.adapt_to_restart(&attempt, failure, step);
         let is_last = active.has_used_attempts(attempt_count);
         self.take_step(context, lost_period, index, if is_last { Step::Fail("no_route") } else { step });
     }

@@ -16,6 +16,7 @@ use super::{
     attempt::MAX_ATTEMPT_COUNT,
     deadline::{DeadlineHistory, DeadlineTerms, MAX_BACKOFF_SECONDS},
     prepayment::QuoteHistory,
+    restarts::RestartWaits,
 };
 use crate::{
     accounting::{FeedIndex, HistoryEntry, ResultClass},
@@ -99,6 +100,8 @@ pub(crate) struct ActivePayment {
     pub deadline_history: DeadlineHistory,
     #[borsh(skip)]
     pub quote_history: QuoteHistory,
+    #[borsh(skip)]
+    pub restart_waits: RestartWaits,
 }
 
 /// The request's options, with their defaults applied.
@@ -196,6 +199,7 @@ impl ActivePayment {
             },
             deadline_history: DeadlineHistory::default(),
             quote_history: QuoteHistory::default(),
+            restart_waits: RestartWaits::default(),
         };
         if options.max_expiry_tick.is_some() {
             payment.restrict_swap_leg(options.max_expiry_tick);
