@@ -7,7 +7,7 @@
 **Fix.** After a known loss, an unknown key gives 409 if its invoice precedes the first grant after that loss. A request without a key still pays. A keyed payment that was accepted before
 the grant revealed the loss becomes `outcome_unknown` without an attempt.
 
-Nothing new is stored. The first process raises the `max_invoice_time` of [K26](K26.md) to the time of its grant. A peer or a wrong clock can put that value in the future, so a process never
+The first process stores the time of its grant, at first in the `max_invoice_time` of [K26](K26.md), and since [K344](K344.md) apart from it. A peer or a wrong clock can put that value in the future, so a process never
 refuses an invoice that is newer than its own grant. `LostPeriod::end` does not serve: while one channel is stale, every restart extends it.
 
 **Tests.** The simulator's module `lost_keys`, whose `request_that_reaches_two_processes_is_one_payment` was the expected failure. Two process tests and the promise check now require the 409, and

@@ -3,12 +3,11 @@
 
 use sablewire_api::{
     HoldAction::{Settle, Wait},
-    InvoiceRequest, InvoiceStatus, PaymentOptions, PaymentStatus,
+    InvoiceRequest, InvoiceStatus, PaymentOptions,
 };
 use sablewire_proto::Tick;
 use sablewire_scenario::FaultAction::{EmptyDisk, Kill};
 use sablewire_sim::{LEDGER, World};
-use sablewire_switch::Switch;
 
 use crate::support::*;
 
@@ -69,48 +68,6 @@ fn request_that_also_reaches_a_superseded_process_is_one_payment() {
         result.is_ok()
     });
     assert_eq!(is_started, [true, false], "K21: the second process starts another payment");
-}
-
-#[test]
-#[should_panic(expected = "K345:")]
-fn two_processes_generate_different_idempotency_keys() {
-    let mut world = start_line();
-    let original = world.get_primary(A);
-    [A, B].into_iter().for_each(|node| world.partition_hosts(node, LEDGER, 5000));
-    let copy = world.start_second_copy(A, 60_000).unwrap();
-    world.partition_machines(copy, world.get_primary(B), 5000);
-    world.run_for(1000);
-    let invoice = create_invoice(&mut world, C, build_request(Settle, 0));
-    let keys = [original, copy].map(|host| {
-        let (invoice, options) = (invoice.clone(), PaymentOptions::default());
-        let result = world.execute_logged_command(host, |switch| switch.send_payment(invoice, options));
-        result.unwrap().unwrap().idempotency_key
-    });
-    assert_ne!(keys[0], keys[1], "K345: one generated key names two payments");
-}
-
-#[test]
-#[should_panic(expected = "K345:")]
-fn key_that_one_process_reports_as_failed_is_not_settled_by_another() {
-    let mut world = start_network(&[[A, B], [B, C]], |config| config.lease_ms = 1500);
-    let invoice = create_invoice(&mut world, C, build_request(Settle, 0));
-    world.execute_command(A, Switch::request_heartbeat);
-    world.run_for(10);
-    let original = world.get_primary(A);
-    world.partition_hosts(B, C, 500);
-    world.partition_machines(original, world.get_primary(LEDGER), 10_000);
-    let copy = world.start_second_copy(A, 60_000).unwrap();
-    world.run_for(10);
-    for host in [original, copy] {
-        let invoice = invoice.clone();
-        world.execute_logged_command(host, |switch| switch.send_payment(invoice, PaymentOptions::default()));
-    }
-    world.run_for(10_000);
-    assert_gain(&world, C, 1);
-    let results: Vec<_> = world.resolved_payments.iter().map(|(_, _, view)| view).collect();
-    let [failed, settled] = results[..] else { panic!("{results:?}") };
-    assert_eq!([failed.status, settled.status], [PaymentStatus::Failed, PaymentStatus::Settled]);
-    assert_ne!(failed.idempotency_key, settled.idempotency_key, "K345: one generated key has two results");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Expected failures, as in `known_issues`, for restored backups, snapshots and clones.
 
 use sablewire_api::{
-    HoldAction::{Fail, Settle, Wait},
+    HoldAction::{Settle, Wait},
     InvoiceStatus, PaymentStatus,
 };
 use sablewire_proto::{
@@ -139,26 +139,4 @@ fn restore_hold_after_starts(start_count: u64) -> InvoiceStatus {
 fn backup_after_many_starts_without_the_ledger_keeps_its_accepted_hold() {
     assert_eq!(restore_hold_after_starts(120), InvoiceStatus::Accepted);
     assert_eq!(restore_hold_after_starts(130), InvoiceStatus::Accepted, "K280: the hold is unknown");
-}
-
-/// Returns the failure of a new payment, 10 minutes after a recovery at which the sender's clock was `clock_lead_ms` ahead.
-fn fail_payment_after_recovery(clock_lead_ms: i64) -> (PaymentStatus, Option<String>) {
-    let mut world = start_line();
-    world.step_wall_clock(A, clock_lead_ms);
-    world.inject_fault(A, EmptyDisk, 0);
-    world.run_for(1000);
-    world.step_wall_clock(A, -clock_lead_ms);
-    world.run_for(600_000);
-    let payment_hash = send_payment(&mut world, &[A, B, C], Fail, 0);
-    world.run_for(3000);
-    let payment = world.find_switch(A).unwrap().find_payment_by_hash(&payment_hash).unwrap();
-    (payment.status, payment.failure_reason)
-}
-
-#[test]
-#[should_panic(expected = "K344:")]
-fn new_payment_fails_after_the_correction_of_a_clock_that_was_ahead_at_a_recovery() {
-    let expected = fail_payment_after_recovery(0);
-    assert_eq!(expected.0, PaymentStatus::Failed);
-    assert_eq!(fail_payment_after_recovery(86_400_000), expected, "K344: the outcome is unknown");
 }

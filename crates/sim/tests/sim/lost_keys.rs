@@ -1,6 +1,10 @@
 //! One idempotency key starts one payment, although a data loss or a second process has dropped its record.
 
-use sablewire_api::{CommandError, HoldAction::Settle, OUTCOME_UNKNOWN, PaymentOptions, PaymentStatus, PaymentView};
+use sablewire_api::{
+    CommandError,
+    HoldAction::{Fail, Settle},
+    OUTCOME_UNKNOWN, PaymentOptions, PaymentStatus, PaymentView,
+};
 use sablewire_proto::invoice::Invoice;
 use sablewire_scenario::FaultAction::{EmptyDisk, Kill, PowerLoss, StaleDisk};
 use sablewire_sim::{LEDGER, World};
@@ -111,4 +115,81 @@ fn corrected_clock_does_not_refuse_the_keys_of_new_invoices() {
         world.run_for(1000);
     }
     assert_gain(&world, C, 2);
+}
+
+#[test]
+fn two_processes_generate_different_idempotency_keys() {
+    let mut world = start_line();
+    let original = world.get_primary(A);
+    [A, B].into_iter().for_each(|node| world.partition_hosts(node, LEDGER, 5000));
+    let copy = world.start_second_copy(A, 60_000).unwrap();
+    world.partition_machines(copy, world.get_primary(B), 5000);
+    world.run_for(1000);
+    let invoice = create_invoice(&mut world, C, build_request(Settle, 0));
+    let keys = [original, copy].map(|host| {
+        let (invoice, options) = (invoice.clone(), PaymentOptions::default());
+        let result = world.execute_logged_command(host, |switch| switch.send_payment(invoice, options));
+        result.unwrap().unwrap().idempotency_key
+    });
+    assert_ne!(keys[0], keys[1], "one generated key names two payments");
+}
+
+#[test]
+fn key_that_one_process_reports_as_failed_is_not_settled_by_another() {
+    let mut world = start_network(&[[A, B], [B, C]], |config| config.lease_ms = 1500);
+    let invoice = create_invoice(&mut world, C, build_request(Settle, 0));
+    world.execute_command(A, |switch| switch.request_heartbeat());
+    world.run_for(10);
+    let original = world.get_primary(A);
+    world.partition_hosts(B, C, 500);
+    world.partition_machines(original, world.get_primary(LEDGER), 10_000);
+    let copy = world.start_second_copy(A, 60_000).unwrap();
+    world.run_for(10);
+    // With a second attempt, the original would outlast the partition.
+    for (host, max_attempt_count) in [(original, Some(1)), (copy, None)] {
+        let (invoice, options) = (invoice.clone(), PaymentOptions { max_attempt_count, ..PaymentOptions::default() });
+        world.execute_logged_command(host, |switch| switch.send_payment(invoice, options));
+    }
+    world.run_for(10_000);
+    assert_gain(&world, C, 1);
+    let results: Vec<_> = world.resolved_payments.iter().map(|(_, _, view)| view).collect();
+    let [failed, settled] = results[..] else { panic!("{results:?}") };
+    assert_eq!([failed.status, settled.status], [PaymentStatus::Failed, PaymentStatus::Settled]);
+    assert_ne!(failed.idempotency_key, settled.idempotency_key, "one generated key has two results");
+}
+
+/// Returns the failure of a new payment, 10 minutes after a recovery at which the sender's clock was `clock_lead_ms` ahead.
+fn fail_payment_after_recovery(clock_lead_ms: i64) -> (PaymentStatus, Option<String>) {
+    let mut world = start_line();
+    world.step_wall_clock(A, clock_lead_ms);
+    world.inject_fault(A, EmptyDisk, 0);
+    world.run_for(1000);
+    world.step_wall_clock(A, -clock_lead_ms);
+    world.run_for(600_000);
+    let payment_hash = send_payment(&mut world, &[A, B, C], Fail, 0);
+    world.run_for(3000);
+    let payment = world.find_switch(A).unwrap().find_payment_by_hash(&payment_hash).unwrap();
+    (payment.status, payment.failure_reason)
+}
+
+#[test]
+fn new_payment_fails_after_the_correction_of_a_clock_that_was_ahead_at_a_recovery() {
+    let expected = fail_payment_after_recovery(0);
+    assert_eq!(expected.0, PaymentStatus::Failed);
+    assert_eq!(fail_payment_after_recovery(86_400_000), expected, "the outcome is unknown");
+}
+
+#[test]
+fn restart_after_the_correction_of_a_clock_that_was_ahead_accepts_the_key_of_a_later_invoice() {
+    let mut world = start_line();
+    world.step_wall_clock(A, 86_400_000);
+    world.inject_fault(A, EmptyDisk, 0);
+    world.run_for(1000);
+    world.step_wall_clock(A, -86_400_000);
+    world.run_for(10_000);
+    let invoice = create_invoice(&mut world, C, build_request(Settle, 0));
+    world.inject_fault(A, Kill, 0);
+    world.run_for(1000);
+    send_keyed_request(&mut world, &invoice).unwrap();
+    assert_gain(&world, C, 1);
 }

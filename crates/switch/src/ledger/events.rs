@@ -110,6 +110,7 @@ impl Switch {
         }
         self.bound_predecessors();
         self.store_grant_time();
+        self.correct_lost_period();
         self.state.payments.report_withheld_failures(&mut self.context, self.state.recovery.lost_period());
         self.review_lost_reservations();
         self.state.invoices.cancel_expired_invoices(&mut self.context);

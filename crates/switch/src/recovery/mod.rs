@@ -17,6 +17,7 @@ mod stale_disk;
 mod state;
 mod takeover;
 
+pub(crate) use lost_keys::FirstGrant;
 pub(crate) use payout_plan::{has_missed_dispute, is_loss_claimed_by_payout, is_loss_proven_by_payout, plan_payout};
 pub(crate) use rebuild_plan::{Rebuild, RebuildError, has_valid_evidence, is_loss_proven_by_peer, plan_rebuild};
 pub(crate) use refund_plan::plan_refund;

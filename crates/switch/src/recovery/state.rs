@@ -14,6 +14,7 @@ use sablewire_proto::{
 
 use crate::{
     forwarding::{Fingerprint, HtlcKey},
+    recovery::FirstGrant,
     resolution::SyncState,
 };
 
@@ -102,6 +103,10 @@ pub(crate) struct Recovery {
     is_marked_since_start: bool,
     /// No earlier incarnation has run from this disk since it was last found stale. It is stored with `record`.
     first_new_incarnation: u64,
+    /// It is stored with `record`.
+    first_grant: Option<FirstGrant>,
+    /// Replaces the end of the stored lost period.
+    pub(super) corrected_end: Option<Timestamp>,
     /// The channels that no process has used between that time and this start.
     unused_scids: BTreeSet<Scid>,
     /// Paid incoming HTLCs whose outgoing HTLC may be an orphan, or may still become one.
@@ -181,8 +186,16 @@ impl Recovery {
         (self.first_new_incarnation, self.is_record_changed) = (incarnation, true);
     }
 
+    pub fn get_first_grant(&self) -> Option<FirstGrant> {
+        self.first_grant
+    }
+
+    pub fn set_first_grant(&mut self, grant: FirstGrant) {
+        (self.first_grant, self.is_record_changed) = (Some(grant), true);
+    }
+
     pub fn lost_period(&self) -> LostPeriod {
-        self.record.lost_period
+        LostPeriod { end: self.corrected_end.unwrap_or(self.record.lost_period.end), ..self.record.lost_period }
     }
 
     pub fn record(&self) -> &RecoveryRecord {
@@ -248,6 +261,7 @@ impl Recovery {
     pub fn mark_stale(&mut self, lost_period: LostPeriod, may_be_new_node: bool) {
         let (stale_scids, is_channel_list_stale) = (self.unverified_scids.clone(), !self.has_channel_list);
         self.is_marked_since_start = true;
+        (self.first_grant, self.corrected_end) = (self.first_grant.map(FirstGrant::restart_recovery), None);
         // `lost_period` covers every earlier rollback.
         self.unwitnessed_scids.clear();
         let record = self.record_mut();

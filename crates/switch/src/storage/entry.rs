@@ -16,7 +16,7 @@ use crate::{
     ledger::{OwnershipRecord, ReceivedSettlesRecord, SignedCheckpoint},
     policy::{AdmissionEvent, ReplayTag},
     receiving::{InvoiceExtension, InvoiceRecord},
-    recovery::RecoveryRecord,
+    recovery::{FirstGrant, RecoveryRecord},
     runtime::NodeTime,
     sending::{DeadlineTerms, OwnSettle, PaidInvoice, PaymentExtension, PaymentRecord},
 };
@@ -122,4 +122,5 @@ pub(crate) enum Entry<'a> {
     PaymentExtension(u64, Cow<'a, PaymentExtension>) = 61,
     InvoiceFeed(Cow<'a, FeedRecord>) = 62,
     PaymentFeed(Cow<'a, FeedRecord>) = 63,
+    FirstGrant(FirstGrant) = 64,
 }

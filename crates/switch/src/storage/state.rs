@@ -286,6 +286,7 @@ impl State {
         write(Entry::Recovery(Borrowed(recovery.record())));
         write(Entry::UnwitnessedChannels(Borrowed(recovery.unwitnessed_scids())));
         write(Entry::FirstNewIncarnation(recovery.get_first_new_incarnation()));
+        recovery.get_first_grant().into_iter().for_each(|grant| write(Entry::FirstGrant(grant)));
         recovery.lost_period().max_invoice_time.into_iter().for_each(|time| write(Entry::MaxLostInvoiceTime(time)));
         recovery.orphan_settles().iter().for_each(|(key, settle)| write(Entry::OrphanSettle(*key, Some(*settle))));
         snapshot
@@ -335,6 +336,7 @@ impl State {
             write(Entry::Recovery(Borrowed(self.recovery.record())));
             write(Entry::UnwitnessedChannels(Borrowed(self.recovery.unwitnessed_scids())));
             write(Entry::FirstNewIncarnation(self.recovery.get_first_new_incarnation()));
+            self.recovery.get_first_grant().into_iter().for_each(|grant| write(Entry::FirstGrant(grant)));
             self.recovery
                 .lost_period()
                 .max_invoice_time
@@ -427,6 +429,7 @@ impl State {
             }
             Entry::Recovery(record) => self.recovery.restore_record(record.into_owned()),
             Entry::FirstNewIncarnation(incarnation) => self.recovery.set_first_new_incarnation(incarnation),
+            Entry::FirstGrant(grant) => self.recovery.set_first_grant(grant),
             Entry::MaxLostInvoiceTime(time) => self.recovery.raise_max_invoice_time(time),
             Entry::UnwitnessedChannels(scids) => self.recovery.restore_unwitnessed_scids(scids.into_owned()),
             Entry::OrphanSettle(key, settle) => self.recovery.set_orphan_settle(key, settle),

@@ -16,6 +16,7 @@ use std::{
     sync::Arc,
 };
 
+use rand::Rng;
 use sablewire_api::{ForwardError, PaymentOptions, PaymentView};
 use sablewire_archive::Directory;
 use sablewire_proto::{
@@ -165,9 +166,8 @@ impl OutboundPayments {
     ) -> PaymentView {
         let (index, payment_hash) = (self.history.next_index(), invoice.payment_hash);
         let idempotency_key = options.idempotency_key.take().unwrap_or_else(|| {
-            let mut keys =
-                (index..).map(|number| format!("{}{number}", record::format_generated_key_prefix(payment_hash)));
-            keys.find(|key| self.find_by_key(key).is_none()).expect("the keys in use are finite")
+            // Another process of this node can have the same `index`.
+            format!("{}{:016x}", record::format_generated_key_prefix(payment_hash), context.rng.random::<u64>())
         });
         let active = ActivePayment::new(invoice, options, context.now());
         let record = PaymentRecord {
