@@ -70,7 +70,7 @@ pub struct InvoiceView {
     /// The position in the feed of settlements. Null unless the invoice is settled, or if release 0.4 settled it.
     pub settle_index: Option<u64>,
     /// The signed text. A request for one invoice has it, and a list has that of each open or accepted one.
-    #[serde(rename = "invoice", default, skip_serializing_if = "Option::is_none")]
+    #[serde(rename = "invoice")]
     pub text: Option<String>,
     #[serde(flatten)]
     pub invoice: Invoice,

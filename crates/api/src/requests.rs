@@ -162,6 +162,7 @@ pub struct PipelineResponse {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
+#[expect(clippy::large_enum_variant, reason = "most results are payments")]
 pub enum PipelineResult {
     Payment(PaymentView),
     Invoices(Vec<CreatedInvoice>),

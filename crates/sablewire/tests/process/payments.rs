@@ -202,7 +202,7 @@ fn generated_idempotency_key_differs_from_those_of_clients() {
             .post("/v1/payments", json!({"invoice": invoice["invoice"], "idempotency_key": key, "fee_limit_msat": 0}))
     };
     let first_key = pay(None)["idempotency_key"].as_str().unwrap().to_owned();
-    let client_key = format!("{}2", first_key.strip_suffix('0').unwrap());
+    let client_key = format!("{}-2", first_key.rsplit_once('-').unwrap().0);
     let expected = pay(Some(&client_key));
     assert_eq!([&expected["index"], &pay(None)["index"]], [1, 2]);
     assert_eq!(pay(Some(&client_key)), expected);
