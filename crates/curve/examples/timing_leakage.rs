@@ -45,24 +45,10 @@ fn measure_leakage<T>(sample_count: usize, fixed_secret: [u8; 32], operation: im
 
 fn main() -> ExitCode {
     let sample_count = std::env::args().nth(1).map_or(300_000, |text| text.parse().expect("the argument is a count"));
-    let (backend, mut is_constant) = (Backend::detect(), true);
-    let remote_key = SecretKey::new(backend, &[7; 32]).compute_public_key();
-    let signing_key = SigningKey::from_seed(backend, &[8; 32]);
-    let agree = |secret: &[u8; 32], key| SecretKey::new(backend, secret).compute_shared_secrets(&[key]);
-    println!("{backend:?}");
-    // The ladder exchanges its points in almost no step for the first secret, and in every step for the second.
-    for secret in [[0; 32], [0x55; 32]] {
-        let encapsulate = |secret: &[u8; 32]| encapsulate_keys(backend, &[(*secret, remote_key); 4]);
-        for (name, t_value) in [
-            ("one ladder", measure_leakage(sample_count, secret, |secret| agree(secret, remote_key))),
-            ("one ladder, low order", measure_leakage(sample_count, secret, |secret| agree(secret, [0; 32]))),
-            ("eight ladders", measure_leakage(sample_count, secret, encapsulate)),
-            ("signing key", measure_leakage(sample_count, secret, |seed| SigningKey::from_seed(backend, seed))),
-            ("signature nonce", measure_leakage(sample_count, secret, |message| signing_key.sign(message))),
-        ] {
-            println!("{name:<22} bytes {:#04x}  |t| = {t_value:.1}", secret[0]);
-            is_constant &= t_value <= MAX_T_VALUE;
-        }
+    let mut is_constant = true;
+    for (name, backend) in Backend::list_supported().into_iter().skip(1) {
+        println!("{name}");
+        is_constant &= check_backend(backend, sample_count);
     }
     let t_value = measure_leakage(sample_count, [0x55; 32], |secret| {
         let scalar = Scalar::from_bytes_mod_order(*secret);
@@ -70,4 +56,27 @@ fn main() -> ExitCode {
     });
     println!("variable-time control              |t| = {t_value:.1}");
     if is_constant && t_value > MAX_T_VALUE { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+/// Returns whether no operation leaks.
+fn check_backend(backend: Backend, sample_count: usize) -> bool {
+    let mut is_constant = true;
+    let remote_key = SecretKey::new(backend, &[7; 32]).compute_public_key();
+    let signing_key = SigningKey::from_seed(backend, &[8; 32]);
+    let agree = |secret: &[u8; 32], key| SecretKey::new(backend, secret).compute_shared_secrets(&[key]);
+    // The ladder exchanges its points in almost no step for the first secret, and in every step for the second.
+    for secret in [[0; 32], [0x55; 32]] {
+        let encapsulate = |secret: &[u8; 32]| encapsulate_keys(backend, &[(*secret, remote_key); 5]);
+        for (name, t_value) in [
+            ("one ladder", measure_leakage(sample_count, secret, |secret| agree(secret, remote_key))),
+            ("one ladder, low order", measure_leakage(sample_count, secret, |secret| agree(secret, [0; 32]))),
+            ("a route of five hops", measure_leakage(sample_count, secret, encapsulate)),
+            ("signing key", measure_leakage(sample_count, secret, |seed| SigningKey::from_seed(backend, seed))),
+            ("signature nonce", measure_leakage(sample_count, secret, |message| signing_key.sign(message))),
+        ] {
+            println!("{name:<22} bytes {:#04x}  |t| = {t_value:.1}", secret[0]);
+            is_constant &= t_value <= MAX_T_VALUE;
+        }
+    }
+    is_constant
 }

@@ -9,8 +9,9 @@ use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use curve25519_dalek::scalar::{Scalar, clamp_integer};
 use ed25519_dalek::Verifier;
 use sha2::{Digest, Sha512};
+use zeroize::Zeroizing;
 
-use crate::{Backend, Ifma, ifma::PointTable};
+use crate::{Avx2, Backend, Ifma, SplitTable, ifma::PointTable};
 
 pub type PublicKey = [u8; 32];
 pub type Signature = [u8; 64];
@@ -24,7 +25,7 @@ pub struct SigningKey {
 }
 
 enum Secret {
-    Ifma { ifma: Ifma, scalar: Scalar, prefix: [u8; 32] },
+    Ifma { ifma: Ifma, scalar: Zeroizing<Scalar>, prefix: Zeroizing<[u8; 32]> },
     Portable(Ed25519KeyPair),
 }
 
@@ -34,13 +35,14 @@ fn hash_to_scalar(parts: &[&[u8]]) -> Scalar {
 
 impl SigningKey {
     pub fn from_seed(backend: Backend, seed: &[u8; 32]) -> Self {
-        let Some(ifma) = backend.0 else {
+        let Some(ifma) = backend.ifma else {
             let pair = Ed25519KeyPair::from_seed_unchecked(seed).expect("any 32 bytes are an Ed25519 seed");
             let public_key = pair.public_key().as_ref().try_into().expect("an Ed25519 public key has 32 bytes");
             return Self { public_key, secret: Secret::Portable(pair) };
         };
-        let [scalar, prefix] = bytemuck::cast::<[u8; 64], [[u8; 32]; 2]>(Sha512::digest(seed).into());
-        let scalar = Scalar::from_bytes_mod_order(clamp_integer(scalar));
+        let halves = Zeroizing::new(bytemuck::cast::<[u8; 64], [[u8; 32]; 2]>(Sha512::digest(seed).into()));
+        let (scalar, prefix) =
+            (Zeroizing::new(Scalar::from_bytes_mod_order(clamp_integer(halves[0]))), Zeroizing::new(halves[1]));
         Self {
             public_key: ifma.multiply_basepoint(scalar.as_bytes(), None),
             secret: Secret::Ifma { ifma, scalar, prefix },
@@ -54,9 +56,10 @@ impl SigningKey {
     pub fn sign(&self, message: &[u8]) -> Signature {
         match &self.secret {
             Secret::Ifma { ifma, scalar, prefix } => {
-                let nonce = hash_to_scalar(&[prefix, message]);
+                ifma.prefetch_tables(None);
+                let nonce = Zeroizing::new(hash_to_scalar(&[&**prefix, message]));
                 let commitment = ifma.multiply_basepoint(nonce.as_bytes(), None);
-                let response = nonce + hash_to_scalar(&[&commitment, &self.public_key, message]) * scalar;
+                let response = *nonce + hash_to_scalar(&[&commitment, &self.public_key, message]) * **scalar;
                 bytemuck::cast([commitment, response.to_bytes()])
             }
             Secret::Portable(pair) => pair.sign(message).as_ref().try_into().expect("a signature has 64 bytes"),
@@ -64,13 +67,18 @@ impl SigningKey {
     }
 }
 
-/// A public key that becomes faster, and 7.5 KiB larger, once it has verified a few signatures.
+/// A public key that becomes faster, and 7.5 or 10 KiB larger, once it has verified a few signatures.
 pub struct VerifyingKey {
     key: ed25519_dalek::VerifyingKey,
     backend: Backend,
     valid_count: AtomicU32,
     /// Of the negated key.
-    table: OnceLock<Box<PointTable>>,
+    table: OnceLock<Option<KeyTable>>,
+}
+
+enum KeyTable {
+    Ifma(Ifma, Box<PointTable>),
+    Avx2(Avx2, Box<SplitTable>),
 }
 
 impl VerifyingKey {
@@ -82,21 +90,40 @@ impl VerifyingKey {
 
     /// Checks that `s` is reduced and that `s·B - k·A` has the encoding `R`, as `ed25519_dalek`'s `verify` does.
     pub fn verify(&self, message: &[u8], signature: &Signature) -> bool {
-        let Some(ifma) = self.backend.0.filter(|_| self.valid_count.load(Relaxed) >= VERIFICATION_COUNT_FOR_TABLE)
-        else {
+        let is_frequent = self.valid_count.load(Relaxed) >= VERIFICATION_COUNT_FOR_TABLE;
+        let Some(Some(table)) = is_frequent.then(|| self.table.get_or_init(|| self.build_table())) else {
             let is_valid = self.key.verify(message, &signature.into()).is_ok();
             self.valid_count.fetch_add(u32::from(is_valid), Relaxed);
             return is_valid;
         };
-        let table = self.table.get_or_init(|| {
-            let mut negated_key = self.key.to_bytes();
-            negated_key[31] ^= 0x80;
-            ifma.build_table(&negated_key)
-        });
+        if let KeyTable::Ifma(ifma, table) = table {
+            ifma.prefetch_tables(Some(table));
+        }
         let [commitment, response]: [[u8; 32]; 2] = bytemuck::cast(*signature);
         let challenge = hash_to_scalar(&[&commitment, self.key.as_bytes(), message]);
         bool::from(Scalar::from_canonical_bytes(response).is_some())
-            && ifma.multiply_basepoint(&response, Some((challenge.as_bytes(), table))) == commitment
+            && table.multiply_basepoint(&response, challenge.as_bytes()) == commitment
+    }
+
+    fn build_table(&self) -> Option<KeyTable> {
+        let mut negated_key = self.key.to_bytes();
+        negated_key[31] ^= 0x80;
+        KeyTable::build(self.backend, &negated_key)
+    }
+}
+
+impl KeyTable {
+    fn build(backend: Backend, encoding: &[u8; 32]) -> Option<Self> {
+        let ifma_table = backend.ifma.map(|ifma| Self::Ifma(ifma, ifma.build_table(encoding)));
+        ifma_table.or_else(|| backend.avx2.map(|avx2| Self::Avx2(avx2, avx2.build_table(encoding))))
+    }
+
+    /// Returns the encoding of `scalar` times the basepoint, plus `key_scalar` times the table's point.
+    fn multiply_basepoint(&self, scalar: &[u8; 32], key_scalar: &[u8; 32]) -> [u8; 32] {
+        match self {
+            Self::Ifma(ifma, table) => ifma.multiply_basepoint(scalar, Some((key_scalar, table))),
+            Self::Avx2(avx2, table) => avx2.multiply_basepoint(scalar, (key_scalar, table)),
+        }
     }
 }
 
@@ -113,12 +140,13 @@ mod tests {
     use super::*;
     use crate::test_inputs::{generate_bytes, get_case_count, list_boundary_encodings};
 
-    /// Returns the key for the detected backend, which uses its table at once, and the portable key.
-    fn create_verifying_keys(public_key: &PublicKey) -> [VerifyingKey; 2] {
-        let keys =
-            [Backend::detect(), Backend::PORTABLE].map(|backend| VerifyingKey::new(backend, public_key).unwrap());
-        keys[0].valid_count.store(VERIFICATION_COUNT_FOR_TABLE, Relaxed);
-        keys
+    /// Returns a key for each backend, which uses its table at once.
+    fn create_verifying_keys(public_key: &PublicKey) -> Vec<VerifyingKey> {
+        let create_key = |(_, backend)| VerifyingKey {
+            valid_count: VERIFICATION_COUNT_FOR_TABLE.into(),
+            ..VerifyingKey::new(backend, public_key).unwrap()
+        };
+        Backend::list_supported().into_iter().map(create_key).collect()
     }
 
     #[test]
@@ -135,18 +163,19 @@ mod tests {
                 assert_eq!(actual.sign(&message), expected.sign(&message), "case {case}");
                 assert!(key.verify(&message, &actual.sign(&message)), "case {case}");
             }
-            assert_eq!(key.table.get().is_some(), Backend::detect().0.is_some());
+            assert_eq!(key.table.get().unwrap().is_some(), Backend::list_supported().len() > 1);
         }
     }
 
     /// Keys and commitments have each torsion component, and each signature is also tried with one wrong bit.
     #[test]
-    fn backends_accept_the_same_signatures() {
+    fn backends_accept_the_same_signatures_as_dalek() {
         let (mut rng, mut result_counts) = (ChaCha8Rng::seed_from_u64(2), [0; 2]);
         for case in 0..get_case_count(8) {
             let secret = Scalar::from_bytes_mod_order(rng.random());
             let public_key = (EdwardsPoint::mul_base(&secret) + EIGHT_TORSION[case % 8]).compress().0;
-            let [actual, expected] = create_verifying_keys(&public_key);
+            let (keys, expected) =
+                (create_verifying_keys(&public_key), ed25519_dalek::VerifyingKey::from_bytes(&public_key).unwrap());
             for index in 0..512 {
                 let message: [u8; 32] = rng.random();
                 // A nonce of 0 gives a commitment of small order.
@@ -157,8 +186,15 @@ mod tests {
                 let mut damaged_signature = signature;
                 damaged_signature[index / 8] ^= 1 << (index % 8);
                 for signature in [signature, damaged_signature] {
-                    let is_valid = expected.verify(&message, &signature);
-                    assert_eq!(actual.verify(&message, &signature), is_valid, "case {case}, index {index}");
+                    let is_valid = expected.verify(&message, &signature.into()).is_ok();
+                    for key in &keys {
+                        assert_eq!(
+                            key.verify(&message, &signature),
+                            is_valid,
+                            "{:?}, case {case}, index {index}",
+                            key.backend
+                        );
+                    }
                     result_counts[usize::from(is_valid)] += 1;
                 }
             }
@@ -183,13 +219,15 @@ mod tests {
     /// Includes points of small order and encodings that are not canonical.
     #[test]
     fn multiplication_matches_dalek_for_boundary_points_and_scalars() {
-        let Some(ifma) = Ifma::detect() else { return };
         let mut rng = ChaCha8Rng::seed_from_u64(3);
         let random_encodings: Vec<_> = (0..get_case_count(200)).map(|_| generate_bytes(&mut rng)).collect();
         let torsion_encodings = EIGHT_TORSION.map(|point| point.compress().0);
         for encoding in list_boundary_encodings().into_iter().chain(torsion_encodings).chain(random_encodings) {
             let Some(point) = CompressedEdwardsY(encoding).decompress() else { continue };
-            let table = ifma.build_table(&encoding);
+            let tables: Vec<_> = Backend::list_supported()
+                .into_iter()
+                .filter_map(|(_, backend)| KeyTable::build(backend, &encoding))
+                .collect();
             let special_scalars = [Scalar::ZERO, Scalar::ONE, -Scalar::ONE, Scalar::from(u128::MAX)];
             for index in 0..24 {
                 let [left, right] = [index % 5, index / 5].map(|index| {
@@ -197,8 +235,10 @@ mod tests {
                     bytes[31] &= 0xf;
                     special_scalars.get(index).copied().unwrap_or(Scalar::from_bytes_mod_order(bytes))
                 });
-                let actual = ifma.multiply_basepoint(left.as_bytes(), Some((right.as_bytes(), &table)));
-                assert_eq!(actual, (ED25519_BASEPOINT_POINT * left + point * right).compress().0, "{encoding:x?}");
+                let expected = (ED25519_BASEPOINT_POINT * left + point * right).compress().0;
+                for table in &tables {
+                    assert_eq!(table.multiply_basepoint(left.as_bytes(), right.as_bytes()), expected, "{encoding:x?}");
+                }
             }
         }
     }

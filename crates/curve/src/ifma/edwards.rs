@@ -2,20 +2,16 @@
 //!
 //! The formulas of RFC 8032, section 5.1.4, are complete, so they also hold for points with a torsion component.
 
-use std::{arch::x86_64::*, sync::OnceLock};
+use std::arch::x86_64::*;
 
 use bytemuck::cast;
-use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
 
 use super::field::{LANE_COUNT, Reduced, SecretMask, broadcast_word};
+use crate::field::{D, SQRT_MINUS_ONE};
 
 const DIGIT_BITS: usize = 4;
 const DIGITS_PER_LANE: usize = 8;
 const MAX_DIGIT: usize = 1 << (DIGIT_BITS - 1);
-/// -121665 / 121666
-const D: [u64; 4] = [0x75eb4dca135978a3, 0x00700a4d4141d8ab, 0x8cc740797779e898, 0x52036cee2b6ffe73];
-/// 2^((p - 1) / 4)
-const SQRT_MINUS_ONE: [u64; 4] = [0xc4ee1b274a0ea0b0, 0x2f431806ad2fe478, 0x2b4d00993dfbd7a7, 0x2b8324804fc1df0b];
 
 /// Extended coordinates.
 #[derive(Clone, Copy)]
@@ -28,6 +24,7 @@ struct Points {
 
 /// Affine points in the form that an addition needs.
 #[derive(Clone, Copy)]
+#[repr(C)]
 struct Addends {
     y_plus_x: Reduced,
     y_minus_x: Reduced,
@@ -36,6 +33,11 @@ struct Addends {
 
 /// Entry `j` has `(j + 1) · 2^(32·i) · P` in lane `i`. It takes 7.5 KiB.
 pub struct PointTable([Addends; MAX_DIGIT]);
+
+// SAFETY: any bytes are valid vectors.
+#[allow(unsafe_code)]
+pub static BASEPOINT_TABLE: PointTable =
+    unsafe { std::mem::transmute(*include_bytes!(concat!(env!("OUT_DIR"), "/ifma_basepoint.bin"))) };
 
 fn broadcast_constant(words: [u64; 4]) -> Reduced {
     Reduced::decode([&cast(words); LANE_COUNT])
@@ -79,8 +81,7 @@ impl Points {
 
     #[target_feature(enable = "avx512dq,avx512ifma")]
     fn encode_first_lane(&self) -> [u8; 32] {
-        let coordinates =
-            multiply(self.x.blend(0b10, self.y.swap_neighbors()), self.z.permute(_mm512_setzero_si512()).invert());
+        let coordinates = multiply(self.x.blend(0b10, self.y.swap_neighbors()), self.z.invert_first_lane());
         let mut encoding = coordinates.encode_lane(1);
         encoding[31] |= coordinates.encode_lane(0)[0] << 7;
         encoding
@@ -203,9 +204,21 @@ fn compute_signed_digits(scalar: &[u8; 32]) -> [__m512i; DIGITS_PER_LANE] {
 
 #[target_feature(enable = "avx512dq,avx512ifma")]
 pub fn multiply_basepoint(scalar: &[u8; 32], term: Option<(&[u8; 32], &PointTable)>) -> [u8; 32] {
-    static BASEPOINT_TABLE: OnceLock<Box<PointTable>> = OnceLock::new();
-    let basepoint_table = &**BASEPOINT_TABLE.get_or_init(|| PointTable::build(&ED25519_BASEPOINT_COMPRESSED.0));
-    let terms = [Some((scalar, basepoint_table)), term]
+    compute_products(scalar, term).encode_first_lane()
+}
+
+/// Returns the u-coordinate of the product on the Montgomery curve.
+#[target_feature(enable = "avx512dq,avx512ifma")]
+pub fn multiply_montgomery_basepoint(scalar: &[u8; 32]) -> [u8; 32] {
+    let Points { y, z, .. } = compute_products(scalar, None);
+    multiply(z.add(y).reduce(), z.subtract(y).reduce().invert_first_lane()).encode_lane(0)
+}
+
+/// Returns the sum of the two products in every lane.
+#[inline(never)]
+#[target_feature(enable = "avx512dq,avx512ifma")]
+fn compute_products(scalar: &[u8; 32], term: Option<(&[u8; 32], &PointTable)>) -> Points {
+    let terms = [Some((scalar, &BASEPOINT_TABLE)), term]
         .map(|term| term.map(|(scalar, table)| (compute_signed_digits(scalar), table)));
     let mut sums = Points::identity();
     for digit_index in (0..DIGITS_PER_LANE).rev() {
@@ -218,5 +231,5 @@ pub fn multiply_basepoint(scalar: &[u8; 32], term: Option<(&[u8; 32], &PointTabl
         let indices = _mm512_xor_si512(cast([0_u64, 1, 2, 3, 4, 5, 6, 7]), broadcast_word(distance));
         sums.add_points(&sums.map_coordinates(&sums, |coordinate, _| coordinate.permute(indices)));
     }
-    sums.encode_first_lane()
+    sums
 }

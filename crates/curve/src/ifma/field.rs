@@ -13,9 +13,9 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
+use crate::field::{self, LIMB_BITS, LIMB_MASK};
+
 pub const LANE_COUNT: usize = 8;
-const LIMB_BITS: u32 = 51;
-const LIMB_MASK: u64 = (1 << LIMB_BITS) - 1;
 /// 2^9 · p
 const SUBTRACTION_BIAS: [u64; 5] =
     [(LIMB_MASK - 18) << 9, LIMB_MASK << 9, LIMB_MASK << 9, LIMB_MASK << 9, LIMB_MASK << 9];
@@ -171,17 +171,7 @@ impl Reduced {
 
     /// Returns the canonical little-endian encoding of one lane.
     pub fn encode_lane(self, lane: usize) -> [u8; 32] {
-        let mut limbs = self.0.map(|limb| cast::<_, [u64; LANE_COUNT]>(limb)[lane]);
-        // The value is below 2p, so this is 1 if it is at least p, and 0 otherwise.
-        let quotient = limbs.iter().fold(19, |carry: u64, limb| limb.wrapping_add(carry) >> LIMB_BITS);
-        let mut carry = quotient.wrapping_mul(19);
-        for limb in &mut limbs {
-            let sum = limb.wrapping_add(carry);
-            (*limb, carry) = (sum & LIMB_MASK, sum >> LIMB_BITS);
-        }
-        let words: [u64; 4] =
-            std::array::from_fn(|index| limbs[index] >> (13 * index) | limbs[index + 1] << (51 - 13 * index));
-        cast(words)
+        field::encode_limbs(self.0.map(|limb| cast::<_, [u64; LANE_COUNT]>(limb)[lane]))
     }
 
     #[inline]
@@ -243,31 +233,23 @@ impl Reduced {
         self.multiply(factor).reduce()
     }
 
-    /// Returns `self^(2^250 - 1)` and `self^11`.
-    #[target_feature(enable = "avx512dq,avx512ifma")]
-    fn compute_powers(self) -> (Self, Self) {
-        let power_9 = self.square_and_multiply(3, self);
-        let power_11 = self.square_and_multiply(1, power_9);
-        // `ones_n` is `self^(2^n - 1)`.
-        let ones_5 = power_11.square_and_multiply(1, power_9);
-        let ones_10 = ones_5.square_and_multiply(5, ones_5);
-        let ones_20 = ones_10.square_and_multiply(10, ones_10);
-        let ones_50 = ones_20.square_and_multiply(20, ones_20).square_and_multiply(10, ones_10);
-        let ones_100 = ones_50.square_and_multiply(50, ones_50);
-        (ones_100.square_and_multiply(100, ones_100).square_and_multiply(50, ones_50), power_11)
-    }
-
     /// Returns `self^(p - 2)`, which is 0 for 0.
     #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn invert(self) -> Self {
-        let (ones_250, power_11) = self.compute_powers();
-        ones_250.square_and_multiply(5, power_11)
+        field::invert(self, |base, square_count, factor| base.square_and_multiply(square_count, factor))
+    }
+
+    /// Returns the inverse of lane 0 in every lane, sooner than [`Self::invert`] does.
+    #[target_feature(enable = "avx512dq,avx512ifma")]
+    pub fn invert_first_lane(self) -> Self {
+        let limbs = crate::inversion::invert_integer(&self.encode_lane(0));
+        Unreduced::reduce(map_limbs!(|index| broadcast_word(limbs[index])))
     }
 
     /// Returns `self^((p - 5) / 8)`.
     #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn compute_root_power(self) -> Self {
-        self.compute_powers().0.square_and_multiply(2, self)
+        field::compute_root_power(self, |base, square_count, factor| base.square_and_multiply(square_count, factor))
     }
 }
 

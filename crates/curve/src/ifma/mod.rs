@@ -24,6 +24,21 @@ impl Ifma {
         unsafe { montgomery::multiply_points(pairs) }
     }
 
+    /// Returns RFC 7748's `X25519(scalar, 9)`, in a fifth of the time of eight ladders.
+    pub fn multiply_montgomery_basepoint(self, scalar: &[u8; 32]) -> [u8; 32] {
+        // SAFETY: `self` proves the target features.
+        unsafe { edwards::multiply_montgomery_basepoint(&curve25519_dalek::scalar::clamp_integer(*scalar)) }
+    }
+
+    /// Starts to load what [`Self::multiply_basepoint`] reads.
+    pub fn prefetch_tables(self, table: Option<&PointTable>) {
+        // SAFETY: `self` proves the target features.
+        table
+            .into_iter()
+            .chain([&edwards::BASEPOINT_TABLE])
+            .for_each(|table| unsafe { crate::field::prefetch_value(table) });
+    }
+
     /// `encoding` must be that of an Edwards point.
     pub fn build_table(self, encoding: &[u8; 32]) -> Box<PointTable> {
         // SAFETY: `self` proves the target features.

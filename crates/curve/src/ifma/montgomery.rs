@@ -3,15 +3,13 @@
 use std::arch::x86_64::*;
 
 use bytemuck::cast;
-use curve25519_dalek::scalar::clamp_integer;
+use zeroize::Zeroizing;
 
 use super::field::{LANE_COUNT, Reduced, SecretMask, Unreduced, broadcast_word};
+use crate::field::{self, Pair, compute_swap_bits};
 
-const A24: u64 = 121_665;
+const A24: u64 = field::A24 as u64;
 const ODD_LANES: u8 = 0b1010_1010;
-
-/// A scalar and a u-coordinate.
-type Pair = ([u8; 32], [u8; 32]);
 
 #[target_feature(enable = "avx512dq,avx512ifma")]
 pub fn multiply_points(pairs: &[Pair]) -> Vec<[u8; 32]> {
@@ -21,33 +19,26 @@ pub fn multiply_points(pairs: &[Pair]) -> Vec<[u8; 32]> {
             [pair] => run_single_ladder(pair),
             _ => run_parallel_ladders(std::array::from_fn(|lane| &chunk[lane % chunk.len()])),
         };
-        let u = z.invert().square_and_multiply(0, x);
+        let inverse = if chunk.len() == 1 { z.invert_first_lane() } else { z.invert() };
+        let u = inverse.square_and_multiply(0, x);
         products.extend((0..chunk.len()).map(|lane| u.encode_lane(lane)));
     }
     products
 }
 
 /// For each lane's scalar, whether each step exchanges the two points.
-struct SwapBits([__m512i; 4]);
+struct SwapBits(Zeroizing<[[u64; LANE_COUNT]; 4]>);
 
 impl SwapBits {
     fn new(pairs: [&Pair; LANE_COUNT]) -> Self {
-        let scalars = pairs.map(|(scalar, _)| cast::<_, [u64; 4]>(clamp_integer(*scalar)));
-        Self(std::array::from_fn(|index| {
-            // Bit `t` of the scalar, xor bit `t + 1`. Bit 0 is clear, so no exchange follows the last step.
-            cast(
-                scalars.map(|words| {
-                    words[index] ^ (words[index] >> 1 | words.get(index + 1).map_or(0, |next| next << 63))
-                }),
-            )
-        }))
+        Self(Zeroizing::new(std::array::from_fn(|index| pairs.map(|(scalar, _)| compute_swap_bits(scalar)[index]))))
     }
 
     /// Returns the bit of the step `t` as each lane's sign.
     #[inline]
     #[target_feature(enable = "avx512dq,avx512ifma")]
     fn get_signs(&self, t: usize) -> __m512i {
-        _mm512_sllv_epi64(self.0[t / 64], broadcast_word(63 - t as u64 % 64))
+        _mm512_sllv_epi64(cast(self.0[t / 64]), broadcast_word(63 - t as u64 % 64))
     }
 }
 
