@@ -12,7 +12,7 @@ use sablewire_proto::{
 };
 use sablewire_scenario::{Channel, NodeIndex};
 
-use super::CheckResult;
+use super::{CheckResult, claim_deadlines::decode_deadline};
 use crate::World;
 
 /// An onion's MAC, which is unique to one hop of one attempt.
@@ -81,6 +81,7 @@ pub struct HtlcRecord {
     pub is_detached: bool,
     /// When the payer stored the update that removed it.
     pub removed_at_ms: Option<u64>,
+    pub removed_at_tick: Option<Tick>,
     /// A restored disk of the payer holds the removal unacknowledged, so the rebuild drops it from the settle log.
     pub is_acknowledgement_lost: bool,
     /// It funds a late settle.
@@ -309,7 +310,8 @@ impl Direction {
             let record = &mut self.htlcs[index];
             (record.removal_sequence, record.is_detached) =
                 (Some(header.sequence), removal.kind == RemovalKind::Detached);
-            record.removed_at_ms = Some(world.now_ms());
+            (record.removed_at_ms, record.removed_at_tick) =
+                (Some(world.now_ms()), Some(world.get_ledger_state().tick()));
             record.is_paid = removal.kind.opening().is_some();
             in_flight -= record.htlc.amount;
             if record.is_paid {
@@ -335,6 +337,7 @@ impl Direction {
                 is_paid: false,
                 is_detached: false,
                 removed_at_ms: None,
+                removed_at_tick: None,
                 is_carrier: false,
                 released_at_tick: None,
                 is_released_unknowingly: false,
@@ -356,7 +359,7 @@ impl Direction {
         let ledger = world.get_ledger_state();
         let unresolved = self.pending_indices.iter().map(|index| &self.htlcs[*index]).filter(|record| {
             let is_answered = record.is_fulfilled || record.is_released;
-            !is_answered && ledger.tick() < record.htlc.lock.deadline() && !record.is_registered_in_time(world)
+            !is_answered && ledger.tick() < decode_deadline(record.htlc.lock) && !record.is_registered_in_time(world)
         });
         let (count, amount) =
             unresolved.fold((0, Msat::ZERO), |(count, sum), record| (count + 1, sum + record.htlc.amount));
@@ -374,13 +377,13 @@ impl Direction {
 impl HtlcRecord {
     pub fn is_registered_in_time(&self, world: &World) -> bool {
         let registration = world.get_ledger_state().get_registration(&self.htlc.lock.hash);
-        registration.is_some_and(|registration| registration.tick < self.htlc.lock.deadline())
+        registration.is_some_and(|registration| registration.tick < decode_deadline(self.htlc.lock))
     }
 
     /// Returns whether the payer has paid this HTLC or can still be made to.
     pub fn is_payable(&self, world: &World) -> bool {
         let can_be_owed =
-            world.get_ledger_state().tick() < self.htlc.lock.deadline() || self.is_registered_in_time(world);
+            world.get_ledger_state().tick() < decode_deadline(self.htlc.lock) || self.is_registered_in_time(world);
         self.is_paid || (self.removal_sequence.is_none() && !self.is_released && can_be_owed)
     }
 }

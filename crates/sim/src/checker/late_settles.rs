@@ -7,7 +7,7 @@ use sablewire_proto::{
 };
 use sablewire_scenario::NodeIndex;
 
-use super::{CheckResult, Checker, Direction, HtlcRecord, outcome::get_switch};
+use super::{CheckResult, Checker, Direction, HtlcRecord, claim_deadlines::decode_deadline, outcome::get_switch};
 use crate::World;
 
 fn list_late_settles<'a>(world: &'a World, direction: &Direction) -> impl Iterator<Item = &'a LateSettle> + use<'a> {
@@ -24,7 +24,7 @@ pub(super) fn sum_fee_refunds(world: &World, direction: &Direction) -> Msat {
 fn sum_owed_forked_htlcs(world: &World, direction: &Direction, proof: &Proof) -> Msat {
     let owed = proof.htlcs.iter().filter(|htlc| {
         let registration = world.get_ledger_state().get_registration(&htlc.lock.hash);
-        registration.is_some_and(|registration| registration.tick < htlc.lock.deadline())
+        registration.is_some_and(|registration| registration.tick < decode_deadline(htlc.lock))
             && direction.htlcs.iter().all(|record| record.htlc != **htlc || record.is_paid)
     });
     owed.map(|htlc| htlc.amount).sum()
@@ -48,7 +48,7 @@ fn compute_debt_with_fork(world: &World, direction: &Direction) -> Option<Msat> 
     }
     for htlc in fork.proof.htlcs.iter().filter(|htlc| find_record(**htlc).is_none()) {
         let registration = world.get_ledger_state().get_registration(&htlc.lock.hash);
-        if registration.is_some_and(|registration| registration.tick < htlc.lock.deadline()) {
+        if registration.is_some_and(|registration| registration.tick < decode_deadline(htlc.lock)) {
             debt += htlc.amount;
         }
     }

@@ -489,8 +489,7 @@ impl Checker {
                 || self.requested_closes.contains(&scid)
                 || world.now_ms() < record.added_at_ms + RECONNECT_MARGIN_MS
                 || [direction.payer, LEDGER].iter().any(|host| !world.is_stable_since(payee, *host, start_ms));
-            // The payer of a lock with a claim deadline can fail it first, with the ledger's statement.
-            let is_removed_early = record.htlc.lock.deadline() < expiry && record.removal_sequence.is_some();
+            let is_removed_early = self.is_removed_before_answer_was_due(world, record);
             ensure!(
                 is_exempt || is_removed_early || record.is_fulfilled || record.is_released || record.is_paid,
                 "timely resolution",
