@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range};
 use foldhash::HashMap;
 use sablewire_audit::{Row, Rows};
 use sablewire_proto::ledger::DEFAULT_LEASE_MS;
-use sablewire_scenario::{FaultAction, NodeIndex, Payment, Scenario, files::values::format_variant};
+use sablewire_scenario::{Fault, FaultAction, NodeIndex, Payment, Scenario, files::values::format_variant};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -21,6 +21,8 @@ const MAX_OUTAGE_P99_MS: u64 = 2000;
 /// A payment that starts this long before a fault can still be in flight, and a node needs this long after it to use
 /// its channels again.
 const FAULT_MARGIN_MS: u64 = 1000;
+const MAX_SERIES_GAP_MS: u64 = 20_000;
+const MIN_SERIES_LENGTH: usize = 3;
 
 /// The values of `time_ms` for which no healthy route includes `node`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,6 +39,9 @@ pub struct Availability {
     pub seconds: Vec<(u64, RouteScores)>,
     /// One for each fault, over the rows that start during it.
     pub faults: Vec<FaultScores>,
+    /// One for each series of faults, over the rows from the start of its first to the end of its last.
+    #[serde(default)]
+    pub fault_series: Vec<FaultSeries>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -61,6 +66,29 @@ pub struct FaultScores {
     pub target: String,
     #[serde(flatten)]
     pub scores: RouteScores,
+}
+
+/// Three or more faults with one action and one target, each at most 20 s after the previous one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FaultSeries {
+    pub fault_count: usize,
+    #[serde(flatten)]
+    pub period: FaultScores,
+}
+
+/// Returns each series as one fault that spans it, with the number of its faults.
+fn list_fault_series(scenario: &Scenario) -> Vec<(Fault, usize)> {
+    let mut faults = scenario.faults.clone();
+    faults.sort_by_cached_key(|fault| (scenario.format_fault_target(fault.target), fault.action as u8, fault.time_ms));
+    let all_series = faults.chunk_by(|first, second| {
+        (first.target, first.action) == (second.target, second.action)
+            && second.time_ms <= first.compute_end_ms() + MAX_SERIES_GAP_MS
+    });
+    let merge_faults = |series: &[Fault]| {
+        let end_ms = series.iter().map(Fault::compute_end_ms).fold(0, u64::max);
+        (Fault { duration_ms: end_ms - series[0].time_ms, ..series[0] }, series.len())
+    };
+    all_series.filter(|series| series.len() >= MIN_SERIES_LENGTH).map(merge_faults).collect()
 }
 
 pub(crate) fn list_outages(scenario: &Scenario) -> impl Iterator<Item = Outage> {
@@ -187,28 +215,38 @@ impl Availability {
         };
         let mut seconds: Vec<_> = counters.keys().map(|start_ms| start_ms / 1000).collect();
         seconds.dedup();
-        let faults = scenario.faults.iter().map(|fault| FaultScores {
+        let score_fault = |fault: &Fault| FaultScores {
             time_ms: fault.time_ms,
             duration_ms: fault.duration_ms,
             action: fault.action,
             target: scenario.format_fault_target(fault.target),
             scores: compute_scores(fault.time_ms..fault.compute_end_ms()),
-        });
+        };
+        let fault_series = list_fault_series(scenario).into_iter();
         Self {
             total: compute_scores(0..u64::MAX),
             seconds: seconds
                 .into_iter()
                 .map(|second| (second, compute_scores(second * 1000..(second + 1) * 1000)))
                 .collect(),
-            faults: faults.collect(),
+            faults: scenario.faults.iter().map(score_fault).collect(),
+            fault_series: fault_series
+                .map(|(fault, fault_count)| FaultSeries { fault_count, period: score_fault(&fault) })
+                .collect(),
         }
     }
 
     /// Returns whether every fault has met the target, with a sentence that says so. It is `None` without faults.
     pub(crate) fn describe_verdict(&self) -> Option<(bool, String)> {
         let missed_count = self.faults.iter().filter(|fault| !fault.scores.healthy.is_target_met()).count();
+        let series = self.fault_series.iter();
+        let met_series_count = series.clone().filter(|series| series.period.scores.healthy.is_target_met()).count();
+        let series_text = match series.len() {
+            0 => String::new(),
+            count => format!(", and {met_series_count} of {count} series of faults,"),
+        };
         let text = format!(
-            "{} of {} faults met the target: of the payments with a healthy route, {:.1}% settle within {} s, \
+            "{} of {} faults{series_text} met the target: of the payments with a healthy route, {:.1}% settle within {} s, \
              with a p99 of at most {} s",
             self.faults.len() - missed_count,
             self.faults.len(),
@@ -219,16 +257,24 @@ impl Availability {
         (!self.faults.is_empty()).then_some((missed_count == 0, text))
     }
 
-    /// Returns the whole run and the worst `max_fault_count` faults.
+    /// Returns the whole run, the worst `max_fault_count` series, and as many single faults.
     pub(crate) fn build_table(&self, max_fault_count: usize) -> Table {
-        let mut faults: Vec<_> = self.faults.iter().collect();
-        faults.sort_by_key(|FaultScores { scores: RouteScores { healthy, .. }, .. }| {
-            (healthy.is_target_met(), std::cmp::Reverse(healthy.latency.map(|latency| latency.p99_ms)))
+        let series = self.fault_series.iter().map(|series| (&series.period, series.fault_count));
+        let mut faults: Vec<_> = series.chain(self.faults.iter().map(|fault| (fault, 1))).collect();
+        faults.sort_by_key(|(FaultScores { scores: RouteScores { healthy, .. }, .. }, fault_count)| {
+            (
+                *fault_count == 1,
+                healthy.is_target_met(),
+                std::cmp::Reverse(healthy.latency.map(|latency| latency.p99_ms)),
+            )
         });
-        let periods = faults.into_iter().take(max_fault_count).map(|fault| {
+        let series_count = self.fault_series.len();
+        let single_faults = faults.split_off(series_count).into_iter().take(max_fault_count);
+        let periods = faults.into_iter().take(max_fault_count).chain(single_faults).map(|(fault, fault_count)| {
             let [start, end] = [fault.time_ms, fault.time_ms + fault.duration_ms].map(|time_ms| time_ms as f64 / 1e3);
             let target = sablewire_scenario::files::values::escape_control_characters(&fault.target);
-            (format!("{} {target}, {start:.1} to {end:.1} s", format_variant(fault.action)), fault.scores)
+            let times = if fault_count > 1 { format!(" {fault_count} times") } else { String::new() };
+            (format!("{} {target}{times}, {start:.1} to {end:.1} s", format_variant(fault.action)), fault.scores)
         });
         let rows = [("whole run".to_owned(), self.total)].into_iter().chain(periods).map(|(label, scores)| {
             [label].into_iter().chain(scores.healthy.format_cells()).chain(scores.other.format_cells()).collect()

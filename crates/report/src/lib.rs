@@ -14,7 +14,7 @@ pub mod timing;
 
 use std::path::Path;
 
-pub use availability::{Availability, FaultScores, Outage, RouteScores, Score, find_healthy_rows};
+pub use availability::{Availability, FaultScores, FaultSeries, Outage, RouteScores, Score, find_healthy_rows};
 pub use bar_chart::{Bar, render_bar_chart};
 pub use format::{Table, format_mebibytes, format_percentage, format_table};
 pub use html::{render_document, render_table, render_target};

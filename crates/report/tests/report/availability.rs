@@ -56,3 +56,22 @@ fn fault_is_scored_by_the_healthy_rows_that_start_during_it() {
         assert_eq!((availability.total.healthy.row_count, availability.seconds[1]), (2, (1, scores)));
     }
 }
+
+#[test]
+fn series_is_scored_by_the_rows_between_its_faults_too() {
+    for (times_ms, expected) in [([0, 1500, 3000], Some((3, 3100, 2))), ([0, 1500, 30_000], None)] {
+        let (mut scenario, records) = build_run();
+        let target = FaultTarget::Node(scenario.topology.attach_node("d".into(), 0, Msat(1)));
+        scenario.faults =
+            times_ms.map(|time_ms| Fault { time_ms, action: FaultAction::Pause, target, duration_ms: 100 }).into();
+        let report = Report::build(&scenario, &records);
+        assert_eq!(report.format_summary().contains("pause d 3 times, 0.0 to 3.1 s"), expected.is_some());
+        let availability = report.availability.unwrap();
+        let series = availability.fault_series.first().map(|series| {
+            let row_counts = availability.faults.iter().map(|fault| fault.scores.healthy.row_count);
+            let added_row_count = series.period.scores.healthy.row_count - row_counts.sum::<u64>();
+            (series.fault_count, series.period.duration_ms, added_row_count)
+        });
+        assert_eq!(series, expected);
+    }
+}
