@@ -62,6 +62,8 @@ its layers of 81. A longer last layer would have cost one of the ten hops.
 The amount and the expiry only showed that the last forwarder had not lowered them. The total does the former. The hop secret covers the
 lock, and so its deadline, which no expiry may precede.
 
+A forwarder's layer has the upfront fee in 7 bytes, and a byte of flags. With no flag set, the bytes are those of format 4. Bit 0 is [`AVOID_SLOW_PEER`](failover.md).
+
 ## Prepayments
 
 The forwarder's layer needs nothing: a prepayment is the difference between the incoming and the outgoing upfront fee. A failure's message has

@@ -64,6 +64,8 @@ pub enum ForwardError {
         "claim deadline {claim_deadline} is within the claim margin of tick {tick}, or after the outgoing expiry {expiry}"
     )]
     DeadlineOutOfRange { claim_deadline: Tick, tick: Tick, expiry: Tick } = 19,
+    #[error("the outgoing peer is stalled or slow, and the sender has asked to avoid such a peer")]
+    PeerSlow = 24,
 }
 
 impl ForwardError {
@@ -75,6 +77,7 @@ impl ForwardError {
             Self::Overloaded => FailureCode::NodeOverloaded,
             Self::UnknownChannel | Self::AddNotReceived => FailureCode::UnknownChannel,
             Self::PeerUnavailable => FailureCode::PeerUnavailable,
+            Self::PeerSlow => FailureCode::PeerSlow,
             Self::AmountOutOfRange { .. } => FailureCode::AmountOutOfRange,
             Self::FeeInsufficient { .. } | Self::UpfrontFeeInsufficient { .. } => FailureCode::FeeInsufficient,
             Self::ExpiryOutOfRange { .. } => FailureCode::ExpiryOutOfRange,

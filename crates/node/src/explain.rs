@@ -20,6 +20,7 @@ pub fn get_rule_name(error: &ForwardError) -> &'static str {
         ForwardError::LedgerUnreachable => "ledger_unreachable",
         ForwardError::UnknownChannel => "unknown_channel",
         ForwardError::PeerUnavailable => "peer_unavailable",
+        ForwardError::PeerSlow => "peer_slow",
         ForwardError::AmountOutOfRange { .. } => "amount_out_of_range",
         ForwardError::FeeInsufficient { .. } => "fee_insufficient",
         ForwardError::UpfrontFeeInsufficient { .. } => "upfront_fee_insufficient",
@@ -49,6 +50,7 @@ fn describe_remedy(error: &ForwardError) -> String {
         ForwardError::LedgerUnreachable => "a connection to one of ledger.addresses".into(),
         ForwardError::UnknownChannel => "a route over open channels of this node".into(),
         ForwardError::PeerUnavailable => "an outgoing peer that is connected and acknowledges updates".into(),
+        ForwardError::PeerSlow => "an outgoing peer that answers about as fast as the other peers".into(),
         ForwardError::AmountOutOfRange { amount_msat, min_msat, .. } if amount_msat < min_msat => {
             format!("an amount of at least {min_msat} msat, or a lower min_htlc_msat")
         }

@@ -12,6 +12,9 @@ const PAIR_FAILURE_PENALTY: f32 = 4.0;
 /// A node keeps the upfront fees of what it refuses, so each failure also counts against its other channels.
 const REFUSING_NODE_PENALTY: f32 = 0.02;
 const UNAVAILABLE_NODE_PENALTY: f32 = 8.0;
+/// Anyone can open a channel to a node and report it as unavailable. Outside retries, each peer's report therefore counts
+/// with this penalty times that peer's share of the node's capacity.
+const FULL_REPORT_PENALTY: f32 = 16.0;
 const MAX_PENALTY: f32 = 32.0;
 
 #[derive(Clone, Copy, Default)]
@@ -24,6 +27,10 @@ struct Penalty {
 pub(crate) struct Penalties {
     pairs: HashMap<Pair, Penalty>,
     nodes: HashMap<u32, Penalty>,
+    /// The further penalty of reported nodes in a retry.
+    reported_nodes: HashMap<u32, Penalty>,
+    /// When each reporter's report of each node last counted.
+    report_times: HashMap<Pair, Timestamp>,
     pruned_at: Timestamp,
 }
 
@@ -44,9 +51,11 @@ impl Penalties {
     }
 
     #[inline]
-    pub fn get_penalty(&self, now: Timestamp, (payer, payee): Pair) -> f32 {
+    pub fn get_penalty(&self, now: Timestamp, (payer, payee): Pair, is_retry: bool) -> f32 {
         let evaluate = |penalty: Option<&Penalty>| penalty.map_or(0.0, |penalty| penalty.evaluate(now));
-        evaluate(self.pairs.get(&(payer, payee))) + evaluate(self.nodes.get(&payer))
+        evaluate(self.pairs.get(&(payer, payee)))
+            + evaluate(self.nodes.get(&payer))
+            + if is_retry { evaluate(self.reported_nodes.get(&payer)) } else { 0.0 }
     }
 
     pub fn penalize_pair(&mut self, now: Timestamp, payer: u32, payee: u32) {
@@ -61,10 +70,29 @@ impl Penalties {
         self.nodes.entry(node).or_default().increase(now, UNAVAILABLE_NODE_PENALTY);
     }
 
+    /// Records the report of the first node of `pair` that `node` is unavailable. Their channels are `capacity_share` of its capacity.
+    pub fn record_report(&mut self, now: Timestamp, pair @ (_, node): Pair, capacity_share: f32) {
+        self.reported_nodes.insert(node, Penalty { hop_count: UNAVAILABLE_NODE_PENALTY, updated_at: now });
+        if self.report_times.get(&pair).is_none_or(|time| now.ms_since(*time) >= PENALTY_DURATION_MS) {
+            self.report_times.insert(pair, now);
+            self.nodes.entry(node).or_default().increase(now, FULL_REPORT_PENALTY * capacity_share);
+        }
+    }
+
     pub fn remap_nodes(self, remap: &impl Fn(u32) -> Option<u32>) -> Self {
         Self {
             pairs: self.pairs.into_iter().filter_map(|(pair, value)| Some((remap_pair(pair, remap)?, value))).collect(),
             nodes: self.nodes.into_iter().filter_map(|(node, value)| Some((remap(node)?, value))).collect(),
+            reported_nodes: self
+                .reported_nodes
+                .into_iter()
+                .filter_map(|(node, value)| Some((remap(node)?, value)))
+                .collect(),
+            report_times: self
+                .report_times
+                .into_iter()
+                .filter_map(|(pair, time)| Some((remap_pair(pair, remap)?, time)))
+                .collect(),
             ..self
         }
     }
@@ -74,6 +102,8 @@ impl Penalties {
             self.pruned_at = now;
             self.pairs.retain(|_, penalty| now.ms_since(penalty.updated_at) < PENALTY_DURATION_MS);
             self.nodes.retain(|_, penalty| now.ms_since(penalty.updated_at) < PENALTY_DURATION_MS);
+            self.reported_nodes.retain(|_, penalty| now.ms_since(penalty.updated_at) < PENALTY_DURATION_MS);
+            self.report_times.retain(|_, time| now.ms_since(*time) < PENALTY_DURATION_MS);
         }
     }
 }

@@ -23,7 +23,7 @@ pub struct RouteQuery<'a> {
     pub kind: AttemptKind,
     /// Returns what `source` can spend on one of its channels, or `None` if the channel is unusable.
     pub get_spendable_balance: &'a dyn Fn(Scid) -> Option<Msat>,
-    /// Returns the least round trip that `source` has measured on one of its channels.
+    /// Returns the round trip that `source` expects on one of its channels.
     pub get_round_trip_ms: &'a dyn Fn(Scid) -> u16,
 }
 

@@ -189,7 +189,20 @@ impl Router {
         }
     }
 
-    /// Records that a node is unavailable as a forwarder.
+    /// Records the claim of `reporter` that its peer `node_id` is unavailable or slow.
+    pub fn record_unavailable_peer(&mut self, now: Timestamp, reporter: &NodeId, node_id: &NodeId) {
+        let Some(pair @ (reporter, node)) =
+            self.graph.find_node_index(reporter).zip(self.graph.find_node_index(node_id))
+        else {
+            return;
+        };
+        let edges = self.graph.get_adjacency(node).outgoing.iter();
+        let capacity: f32 = edges.clone().map(|edge| edge.max_in_flight).sum();
+        let shared_capacity: f32 = edges.filter(|edge| edge.neighbor == reporter).map(|edge| edge.max_in_flight).sum();
+        self.knowledge.penalties.record_report(now, pair, shared_capacity / capacity.max(1.0));
+    }
+
+    /// Records that a node is unavailable as a forwarder, by its own word or by this node's observation.
     pub fn penalize_node(&mut self, now: Timestamp, node_id: &NodeId) {
         if let Some(node_index) = self.graph.find_node_index(node_id) {
             self.knowledge.penalties.penalize_unavailable_node(now, node_index);

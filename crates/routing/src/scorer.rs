@@ -142,7 +142,7 @@ impl<'a> EdgeScorer<'a> {
             return None;
         }
         let mut penalty = self.break_tie(u64::from(payer) << 32 | u64::from(payee))
-            + knowledge.penalties.get_penalty(query.now, pair);
+            + knowledge.penalties.get_penalty(query.now, pair, query.kind == AttemptKind::Retry);
         if payer == self.endpoints[0] {
             // The sender also waits for its peer to confirm the settle.
             return Some(penalty + price_time(2.0 * f32::from((query.get_round_trip_ms)(get_scid()))));

@@ -55,8 +55,13 @@ pub fn check_wire_decoder(bytes: &[u8]) -> bool {
 /// failure packet, which must not authenticate.
 pub fn check_onion_decoder(mask: &[u8]) -> bool {
     let (keyring, lock_hash) = (HashKeyring::from_seed(&[0; 32]), LockHash([1; 32]));
-    let payload =
-        HopPayload::Forward { scid: <_>::default(), amount: Msat(1), expiry: <_>::default(), upfront_fee: Msat(1) };
+    let payload = HopPayload::Forward {
+        scid: <_>::default(),
+        amount: Msat(1),
+        expiry: <_>::default(),
+        upfront_fee: Msat(1),
+        flags: 0,
+    };
     let hops = vec![(keyring.onion_key(), payload); 1 + mask.len() % MAX_HOP_COUNT];
     let (original, secrets) = OnionPacket::build(&keyring, &[2; 32], &lock_hash, &hops).expect("the keys are valid");
     let (mut packet, mut failure) = (original.clone(), FailurePacket::unauthenticated());

@@ -83,6 +83,7 @@ impl Switch {
             lease_end: NodeTime(0),
             clock: Clock::new(time, None),
             ticks: TickClock::new(),
+            typical_delays: Default::default(),
             outbox: Default::default(),
             waits: Default::default(),
             is_disk_verified: false,

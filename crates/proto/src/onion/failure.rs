@@ -62,6 +62,8 @@ pub enum FailureCode {
     DeadlineRefused = 21,
     /// The outgoing channel is congested, and would take the HTLC on the terms of [`Failure::quote`].
     PrepaymentRequired = 22,
+    /// The next node is stalled or slow, and the forwarder's onion layer has `AVOID_SLOW_PEER`.
+    PeerSlow = 24,
 }
 
 impl FailureCode {
@@ -69,7 +71,7 @@ impl FailureCode {
         match self {
             Self::ChannelCongested | Self::IncomingChannelCongested | Self::PairCongested => "channel_congested",
             Self::InsufficientBalance => "insufficient_balance",
-            Self::PeerUnavailable => "peer_unavailable",
+            Self::PeerUnavailable | Self::PeerSlow => "peer_unavailable",
             Self::UnknownChannel | Self::IncomingChannelClosing => "unknown_channel",
             Self::NodeOverloaded => "node_overloaded",
             Self::NodeUnavailable => "node_unavailable",

@@ -29,7 +29,16 @@ const STREAM_BYTES: usize = BODY_BYTES + LAYER_BYTES;
 #[repr(u8)]
 pub enum HopPayload {
     /// The fields of the outgoing add.
-    Forward { scid: Scid, amount: Msat, expiry: Tick, upfront_fee: Msat } = 0,
+    Forward {
+        scid: Scid,
+        amount: Msat,
+        expiry: Tick,
+        /// At most `MAX_AMOUNT`.
+        #[borsh(serialize_with = "write_short_amount", deserialize_with = "read_short_amount")]
+        upfront_fee: Msat,
+        /// [`Self::AVOID_SLOW_PEER`]. Other bits are sent as 0, and ignored.
+        flags: u8,
+    } = 0,
     Receive {
         amount: Msat,
         expiry: Tick,
@@ -55,6 +64,9 @@ pub enum HopPayload {
 }
 
 impl HopPayload {
+    /// The sender would rather try another route than wait for a next node that is stalled or slow.
+    pub const AVOID_SLOW_PEER: u8 = 1;
+
     /// Returns the hash and the secret of the invoice that a last hop names.
     pub fn find_invoice(&self) -> Option<(PaymentHash, PaymentSecret)> {
         match *self {

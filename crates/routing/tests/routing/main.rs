@@ -5,6 +5,7 @@ mod latency;
 mod limits;
 mod liquidity;
 mod parts;
+mod reports;
 mod spreading;
 
 use std::{collections::HashMap, sync::Arc};

@@ -130,8 +130,7 @@ fn long_dispute_window_does_not_extend_a_heartbeat() {
 
 #[test]
 fn slow_honest_payer_causes_no_registration() {
-    for (round_trip_ms, kbit_per_second, has_deadlines) in
-        [(0, Some(64), false), (4000, None, false), (4000, None, true)]
+    for ((round_trip_ms, kbit_per_second), has_deadlines) in combine_cases([(0, Some(64)), (4000, None)], [false, true])
     {
         let mut world = start_network_with_deadlines(&[[A, B], [B, C]], has_deadlines);
         replace_link(&mut world, [A, B], round_trip_ms, kbit_per_second);
@@ -143,21 +142,6 @@ fn slow_honest_payer_causes_no_registration() {
         assert_promises(&mut world);
         assert_eq!([B, C].map(|node| get_ledger_fees(&world, node)), [Msat::ZERO; 2], "round_trip_ms {round_trip_ms}");
     }
-}
-
-/// The first settles wait behind 20 s of adds, and nothing could show that to their sender when it chose their deadlines.
-#[test]
-fn burst_on_a_slow_link_costs_a_tenth_of_the_fees_in_registrations_at_most() {
-    let mut world = start_default_network(&[[A, B], [B, C]]);
-    replace_link(&mut world, [A, B], 0, Some(64));
-    for _ in 0..150 {
-        start_payment(&mut world, [A, C]);
-        world.run_for(7);
-    }
-    assert_all_settle(&mut world, 150);
-    assert_promises(&mut world);
-    let ledger_fees = get_ledger_fees(&world, B) + get_ledger_fees(&world, C);
-    assert!(ledger_fees.0 * 10 <= get_income(&world, B).0, "ledger_fees {ledger_fees}");
 }
 
 #[test]

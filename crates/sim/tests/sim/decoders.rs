@@ -76,7 +76,13 @@ fn build_route(rng: &mut ChaCha8Rng, hop_count: usize) -> Route {
                 attempt_secret: AttemptSecret(rng.random()),
             }
         } else {
-            HopPayload::Forward { scid: Scid(rng.random()), amount, expiry, upfront_fee: Msat(rng.random()) }
+            HopPayload::Forward {
+                scid: Scid(rng.random()),
+                amount,
+                expiry,
+                upfront_fee: Msat(rng.random_range(0..=sablewire_proto::MAX_AMOUNT.0)),
+                flags: rng.random(),
+            }
         }
     };
     let payloads: Vec<_> = (1..=hop_count).map(build_payload).collect();

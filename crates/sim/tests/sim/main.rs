@@ -53,6 +53,7 @@ mod restored_swaps;
 mod results;
 mod routing;
 mod scenario;
+mod slow_peers;
 mod stale_closes;
 mod stalled_connections;
 mod support;

@@ -327,8 +327,7 @@ fn storage_levels_off_under_steady_load() {
     for _ in 0..512 {
         send_payment(&mut world, &[B, C], Settle, 0);
     }
-    // In the first round the WAL's files grow to their final lengths.
-    let [_, sizes @ ..] = [(); 6].map(|()| {
+    let sizes = [(); 5].map(|()| {
         let mut peak_snapshot_size = 0;
         for (path, action) in
             [(&[A, B, C][..], Settle), (&[C, B, A], Fail), (&[C, B], Settle), (&[B, A], Fail)].repeat(100)
@@ -337,9 +336,14 @@ fn storage_levels_off_under_steady_load() {
             world.run_for(30);
             peak_snapshot_size = peak_snapshot_size.max(measure_snapshot(&mut world));
         }
-        [peak_snapshot_size, world.get_disk(B).get_contents().concat().len()]
+        let files = world.get_disk(B).get_contents();
+        let written_size = files.iter().map(|file| file.iter().rposition(|byte| *byte != 0).unwrap_or(0)).sum();
+        ([peak_snapshot_size, written_size], files.concat().len())
     });
-    assert!(sizes[4].iter().zip(sizes[0]).all(|(last, first)| *last < first * 5 / 4), "{sizes:?}");
+    let [(first_sizes, _), (_, second_length), .., (last_sizes, last_length)] = sizes;
+    assert!(last_sizes.iter().zip(first_sizes).all(|(last, first)| *last < first * 5 / 4), "{sizes:?}");
+    // A file grows in steps of at least a quarter, which it fills with zeros.
+    assert!(last_length == second_length && last_length < first_sizes[1] * 3 / 2, "{sizes:?}");
     assert_promises(&mut world);
 }
 
@@ -356,7 +360,8 @@ fn forward_with_an_expiry_near_the_maximum_fails_promptly() {
                     && let ([add], [routing]) = (&mut update.delta.adds[..], &mut update.routing[..])
                 {
                     let (sender, lock) = (world.get_keyring(A), &mut add.htlc.lock);
-                    let payload = HopPayload::Forward { scid: BC, amount: AMOUNT, expiry, upfront_fee: Msat::ZERO };
+                    let payload =
+                        HopPayload::Forward { scid: BC, amount: AMOUNT, expiry, upfront_fee: Msat::ZERO, flags: 0 };
                     let hops = [(world.get_keyring(B).onion_key(), payload)];
                     routing.onion = OnionPacket::build(&sender, &[1; 32], &lock.hash, &hops).unwrap().0;
                     if is_incoming_distant {

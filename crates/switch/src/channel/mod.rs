@@ -7,6 +7,7 @@ mod link;
 mod payout;
 mod peer;
 mod signing;
+mod slow_peers;
 mod stalled_connections;
 
 pub(crate) use link::*;

@@ -260,7 +260,7 @@ impl Switch {
             link.acknowledge_add(&mut self.context, key.id);
             let outgoing = self.state.circuits.get_outgoing(key).filter(|outgoing| outgoing.holds_slot());
             if let Some((outgoing, timing)) = outgoing.zip(timing) {
-                let queue = link.measure_queue(self.context.now(), outgoing.added_at, timing);
+                let queue = link.measure_queue(&mut self.context, outgoing.added_at, timing);
                 self.state.circuits.update_outgoing(key, |outgoing| outgoing.queue = queue);
             }
             self.fulfill_outgoing(key, opening);

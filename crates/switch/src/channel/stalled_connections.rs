@@ -24,10 +24,10 @@ impl ConnectionStall {
 }
 
 impl Switch {
-    /// Reports that the machine of `peer` has missed its heartbeats. The peer gets no new HTLCs until it answers.
+    /// Reports that the machine of `peer` has missed its heartbeats.
     pub fn handle_silent_peer(&mut self, peer: &NodeId) {
         for scid in self.state.links.list_peer_scids(peer).to_vec() {
-            self.state.links.get_mut(scid).expire_peer_timeout(&mut self.context);
+            self.state.links.get_mut(scid).shorten_peer_timeout(&mut self.context);
         }
     }
 

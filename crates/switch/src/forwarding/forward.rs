@@ -13,6 +13,7 @@ use sablewire_proto::{
 use crate::{
     Switch,
     accounting::Counter,
+    channel::Link,
     forwarding::{HtlcKey, HtlcRef, IncomingHtlc, OWN_PAYMENT, Offer, OutgoingHtlc, Source, Successor},
     policy::{AdmissionEvent, AdmissionInput, check_expiry},
     resolution::compute_first_action_tick,
@@ -59,7 +60,7 @@ impl Switch {
         {
             return self.refuse_forward(key, None, error);
         }
-        let HopPayload::Forward { scid, amount, expiry, upfront_fee } = onion.payload else {
+        let HopPayload::Forward { scid, amount, expiry, upfront_fee, flags } = onion.payload else {
             return self.receive_htlc(key, htlc, onion.payload);
         };
         let routing = AddRouting { onion: onion.next_packet, ..routing };
@@ -67,10 +68,15 @@ impl Switch {
         if is_new && self.may_have_forwarded_before_rollback(key, &offer) {
             return self.hold_retransmitted_add(key, offer);
         }
-        if is_new && !self.defer_takeover_forward(key, &offer) {
-            self.forward_htlc(key, offer)
-        } else {
+        let is_slow = |link: &Link| link.is_stalled_or_slow(self.context.now()) && link.is_usable(self.context.now());
+        let has_slow_peer =
+            flags & HopPayload::AVOID_SLOW_PEER != 0 && self.state.links.find(scid).is_some_and(is_slow);
+        if !is_new || self.defer_takeover_forward(key, &offer) {
             self.orphan_incoming(key, (!is_stale).then_some(offer))
+        } else if has_slow_peer {
+            self.refuse_forward(key, Some(scid), ForwardError::PeerSlow)
+        } else {
+            self.forward_htlc(key, offer)
         }
     }
 

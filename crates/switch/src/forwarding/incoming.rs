@@ -209,7 +209,7 @@ impl Switch {
 
     fn measure_timing(&self, key: HtlcKey, incoming: &IncomingHtlc) -> Option<RouteTiming> {
         let (response_ms, queue) = if let Successor::Invoice { .. } = incoming.successor {
-            (self.context.clock.wall_time().ms_since(incoming.received_at), RouteQueue::default())
+            (self.context.clock.wall_time().0.checked_sub(incoming.received_at.0)?, RouteQueue::default())
         } else {
             let (_, outgoing) = self.state.circuits.find_successor(key, incoming)?;
             (self.context.now().ms_since(outgoing.added_at), outgoing.queue?)

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use sablewire_proto::{NodeId, Tick, crypto::Keyring};
 
 use crate::{
+    channel::TypicalDelays,
     config::{Identity, SwitchConfig},
     forwarding::TagKeys,
     runtime::{Alert, Clock, Deadline, NodeTime, Outbox, Output, SecretGenerator, Task, TickClock, WaitQueue},
@@ -19,6 +20,7 @@ pub(crate) struct Context {
     pub rng: SecretGenerator,
     pub clock: Clock,
     pub ticks: TickClock,
+    pub typical_delays: TypicalDelays,
     pub outbox: Outbox,
     pub waits: WaitQueue,
     /// Every channel has been verified since the start, so none can reveal a rollback any more.

@@ -28,8 +28,10 @@ impl Switch {
                 Task::Ping(scid) => state.links.get_mut(scid).ping_peer(context),
                 Task::Keepalive => {
                     state.links.ping_idle_peers(context);
+                    self.review_peers();
                     self.redial_stalled_peers()
                 }
+                Task::ReviewPeers => self.review_peers(),
                 Task::Invoice { index } => self.end_hold(index),
                 Task::Payment { index } => self.advance_payment(index),
                 Task::Heartbeat => self.ledger.request_heartbeat(context),

@@ -17,6 +17,7 @@ pub(crate) enum Task {
     Link(Scid),
     Ping(Scid),
     Keepalive,
+    ReviewPeers,
     Invoice { index: u64 },
     Payment { index: u64 },
     Heartbeat,

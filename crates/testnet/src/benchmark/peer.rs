@@ -200,8 +200,14 @@ impl Peer<'_> {
         let hash = derive_opening(seed).compute_lock_hash();
         let expiry = Tick(clock_start.elapsed().as_millis() as u64 / tick_ms + FINAL_EXPIRY_TICKS);
         let hops = [
-            (hub.onion_key, HopPayload::Forward { scid: self.receiver_scid, amount, expiry, upfront_fee: Msat::ZERO }),
-            (PEER_ONION_KEY, HopPayload::Forward { scid: Scid(seed), amount, expiry, upfront_fee: Msat::ZERO }),
+            (
+                hub.onion_key,
+                HopPayload::Forward { scid: self.receiver_scid, amount, expiry, upfront_fee: Msat::ZERO, flags: 0 },
+            ),
+            (
+                PEER_ONION_KEY,
+                HopPayload::Forward { scid: Scid(seed), amount, expiry, upfront_fee: Msat::ZERO, flags: 0 },
+            ),
         ];
         let built = OnionPacket::build(&*self.keyring, &rand::random(), &hash, &hops);
         let (onion, _) = built.ok().context("the hub's onion key is invalid")?;

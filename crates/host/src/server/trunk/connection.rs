@@ -26,7 +26,7 @@ use crate::protocol::read_clock_ms;
 /// An interval without a write ends with a heartbeat. Timeouts count intervals, so a pause of this process causes none.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 /// After this many intervals without a message, the nodes are told that the host is silent.
-const SILENT_INTERVAL_COUNT: u32 = 5;
+const SILENT_INTERVAL_COUNT: u32 = 3;
 /// After this many, the connection ends.
 const MAX_SILENT_INTERVAL_COUNT: u32 = 25;
 /// It also ends after this many intervals without a stream.

@@ -27,6 +27,10 @@ impl RoundTripEstimator {
         self.minimum.map_or(0, |(round_trip_ms, _)| round_trip_ms)
     }
 
+    pub fn has_sample(&self) -> bool {
+        self.minimum.is_some()
+    }
+
     pub fn record_ping(&mut self, now: NodeTime) {
         (self.last_ping_at, self.unanswered_ping_count) = (now, self.unanswered_ping_count.saturating_add(1));
     }

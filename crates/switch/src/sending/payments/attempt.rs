@@ -36,6 +36,10 @@ pub(super) enum Step {
     Backoff {
         delay_ms: u64,
     },
+    /// The first hop has too many unacknowledged adds.
+    AwaitBacklog {
+        delay_ms: u64,
+    },
     /// With this reason, unless the payment has a `last_failure`.
     Fail(&'static str),
     /// As `Fail`, because no route meets this limit.
@@ -234,6 +238,13 @@ impl ActivePayment {
                 router.penalize_pair(now, &payer, &reporter);
                 self.exclude_channel(incoming_scid, reason)
             }
+            // A forwarder that repeats this failure has ignored `AVOID_SLOW_PEER`.
+            (Some(PeerSlow), Some((_, payee))) if self.terms.route.is_none() && !self.slow_nodes.contains(payee) => {
+                router.penalize_pair(now, &reporter, payee);
+                router.record_unavailable_peer(now, &reporter, payee);
+                self.slow_nodes.push(*payee);
+                Step::Attempt
+            }
             (Some(code), Some((outgoing_scid, payee))) => {
                 if code != InsufficientBalance {
                     router.penalize_pair(now, &reporter, payee);
@@ -242,7 +253,7 @@ impl ActivePayment {
                     self.refused_pairs.push((incoming_scid, *outgoing_scid));
                 }
                 if code == PeerUnavailable {
-                    router.penalize_node(now, payee);
+                    router.record_unavailable_peer(now, &reporter, payee);
                 }
                 match self.exclude_channel(*outgoing_scid, reason) {
                     // Another channel may have replaced it.
@@ -267,7 +278,14 @@ impl ActivePayment {
         (self.last_failure, self.has_expired_attempt) = (Some(reason.into()), true);
         let scid = match attempt.hops.get(hop_index..) {
             Some([(scid, payee), _, ..]) => {
-                router.penalize_node(sablewire_proto::Timestamp(context.now().0), payee);
+                let now = sablewire_proto::Timestamp(context.now().0);
+                match attempt.hops[..hop_index].last() {
+                    Some((_, reporter)) => {
+                        router.penalize_pair(now, reporter, payee);
+                        router.record_unavailable_peer(now, reporter, payee);
+                    }
+                    None => router.penalize_node(now, payee),
+                }
                 *scid
             }
             Some([(scid, _)]) if code == FailureCode::ExpiredUnacknowledged => *scid,

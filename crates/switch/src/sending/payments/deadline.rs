@@ -53,6 +53,8 @@ pub(crate) struct DeadlineTerms {
 pub(crate) struct DeadlineHistory {
     missed_count: u32,
     is_refused: bool,
+    /// The payment has backed off since its last attempt, and not yet returned to the routes that have failed.
+    has_waited: bool,
 }
 
 /// The longest recent queueing delay of the routes that start with each channel, and when a fulfill reported it.
@@ -185,6 +187,7 @@ impl ActivePayment {
         step: Step,
     ) -> Step {
         use FailureCode::*;
+        self.deadline_history.has_waited = false;
         let is_from_receiver = failure.hop_index + 1 == attempt.hops.len();
         match (failure.code, step) {
             (Some(code @ (Expired | ExpiredUnacknowledged | DeadlineTooSoon)), step) if has_deadline => {
@@ -216,18 +219,27 @@ impl ActivePayment {
         }
     }
 
-    /// Lets a payment that has missed a deadline, or had one refused, try all routes again later.
-    pub(super) fn back_off(&mut self, context: &Context, attempt_count: u32) -> Option<Step> {
+    /// Lets a payment without a further route try all routes again, after it has backed off.
+    pub(super) fn retry_failed_routes(&mut self, context: &Context, attempt_count: u32) -> Option<Step> {
+        if !std::mem::take(&mut self.deadline_history.has_waited) {
+            return self.back_off(context, attempt_count);
+        }
+        self.excluded_channels.clear();
+        self.refused_pairs.clear();
+        Some(Step::Attempt)
+    }
+
+    /// Delays the next attempt of a payment that has missed a deadline, or had one refused.
+    fn back_off(&mut self, context: &Context, attempt_count: u32) -> Option<Step> {
         let remaining_ms = self.measure_remaining_ms(context);
         // The last attempt starts just before the timeout, and each earlier one after a quarter of the next one's wait.
         let later_count = self.count_remaining_attempts(attempt_count).saturating_sub(1);
         let paced_ms = remaining_ms.saturating_sub(BASE_BACKOFF_MS).unbounded_shr(2 * later_count);
         let delay_ms = paced_ms.max(BASE_BACKOFF_MS << attempt_count.min(MAX_DOUBLING_COUNT));
-        let DeadlineHistory { missed_count, is_refused } = self.deadline_history;
+        let DeadlineHistory { missed_count, is_refused, .. } = self.deadline_history;
         let may_wait = missed_count > 0 || (is_refused && self.deadline_terms.timeout_seconds.is_some());
         (may_wait && remaining_ms > 0).then(|| {
-            self.excluded_channels.clear();
-            self.refused_pairs.clear();
+            self.deadline_history.has_waited = true;
             Step::Backoff { delay_ms: delay_ms.min(remaining_ms) }
         })
     }

@@ -1,6 +1,7 @@
 //! The node's own payments: idempotency, attempts and results.
 
 mod attempt;
+mod backlog;
 mod deadline;
 mod prepayment;
 mod record;
@@ -9,6 +10,7 @@ mod reservation;
 mod restarts;
 mod route;
 mod send_window;
+mod slow_peers;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -231,11 +233,13 @@ impl OutboundPayments {
                 active.terms.fee_limit.saturating_sub(upfront_fee),
                 can_delay,
             ) {
-                Err(step @ Step::FailAtLimit(..)) => Err(active.back_off(context, attempt_count).unwrap_or(step)),
+                Err(step @ Step::FailAtLimit(..)) => {
+                    Err(active.retry_failed_routes(context, attempt_count).unwrap_or(step))
+                }
                 result => result,
             }
         };
-        let result = result.and_then(|route| {
+        let result = result.and_then(|mut route| {
             let hops = route
                 .hops
                 .iter()
@@ -265,7 +269,14 @@ impl OutboundPayments {
                     let fee_budget = active.terms.fee_limit.saturating_sub(upfront_fee);
                     let can_retry = !active.has_used_attempts(attempt_count + 1)
                         && active.can_afford_retries(links, &route, attempt_count, fee_budget);
+                    // A plain lock that fails has spent its reservation.
+                    if can_retry && (reservation.is_some() || active.lock_kind == LockKind::Attempt) {
+                        active.mark_avoidable_hops(&mut route, attempt_count);
+                    }
                     let deadline = active.choose_deadline(context, &route, route_ms, can_retry, reservation.is_some());
+                    if let Some(step) = deadline.and_then(|_| active.wait_for_backlog(context, links, &route)) {
+                        return Err(step);
+                    }
                     Ok(active.plan_onion(context, route, reservation, deadline.zip(Some(payment_id))))
                 }
             }
@@ -565,6 +576,10 @@ impl OutboundPayments {
             Step::Backoff { delay_ms } => {
                 self.retry_times.insert(index, context.now().add_ms(delay_ms));
                 self.window.finish_payment(index);
+                context.schedule_after(Task::Payment { index }, delay_ms);
+            }
+            Step::AwaitBacklog { delay_ms } => {
+                active.has_awaited_backlog = true;
                 context.schedule_after(Task::Payment { index }, delay_ms);
             }
             Step::RefreshGraph => {

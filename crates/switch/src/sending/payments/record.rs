@@ -98,6 +98,12 @@ pub(crate) struct ActivePayment {
     pub deadline_terms: DeadlineTerms,
     #[borsh(skip)]
     pub deadline_history: DeadlineHistory,
+    /// The subject of each `PeerSlow` failure.
+    #[borsh(skip)]
+    pub slow_nodes: Vec<NodeId>,
+    /// The payment has passed the send window, and then waited for its first hop.
+    #[borsh(skip)]
+    pub has_awaited_backlog: bool,
     #[borsh(skip)]
     pub quote_history: QuoteHistory,
     #[borsh(skip)]
@@ -191,6 +197,8 @@ impl ActivePayment {
             reservation_expiry: None,
             is_reservation_restored: false,
             refused_pairs: Vec::new(),
+            slow_nodes: Vec::new(),
+            has_awaited_backlog: false,
             has_expired_attempt: false,
             deadline_terms: DeadlineTerms {
                 requested_at,
@@ -227,7 +235,7 @@ impl ActivePayment {
 
     /// A given route is always attempted, and the latency of a held payment says nothing about load.
     pub fn is_windowed(&self) -> bool {
-        self.terms.route.is_none() && self.invoice.hold_ms == 0
+        self.terms.route.is_none() && self.invoice.hold_ms == 0 && !self.has_awaited_backlog
     }
 }
 

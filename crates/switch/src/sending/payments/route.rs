@@ -14,6 +14,8 @@ use crate::{channel::LinkTable, forwarding::MIN_EXPIRY_TICKS, runtime::Context};
 const EXPIRY_MARGIN_TICKS: u64 = 60;
 /// The last hop of a swap's outgoing leg is shortened to no less than this, plus the hold that its default expiry covers.
 const MIN_SHORTENED_EXPIRY_TICKS: u64 = 10;
+/// What a stalled or slow first hop adds to its round trip. It then costs as much as an unavailable node.
+const SLOW_PEER_ROUND_TRIP_MS: u16 = 1000;
 
 /// The first hop's HTLC and the instructions for every hop.
 pub(crate) struct PricedRoute {
@@ -85,7 +87,12 @@ impl RoutePlanner<'_> {
                     })
                     .map(|link| link.compute_balance_after_removals())
             },
-            get_round_trip_ms: &|scid| links.find(scid).map_or(0, |link| link.get_round_trip_ms()),
+            get_round_trip_ms: &|scid| {
+                links.find(scid).map_or(0, |link| {
+                    let is_avoided = link.is_stalled_or_slow(context.now()) && link.peer() != payment.invoice.receiver;
+                    link.get_round_trip_ms().saturating_add(if is_avoided { SLOW_PEER_ROUND_TRIP_MS } else { 0 })
+                })
+            },
         };
         let mut hops = match &payment.terms.route {
             Some(nodes) => router.resolve_route(&query, nodes)?,
@@ -129,7 +136,13 @@ impl RoutePlanner<'_> {
         let build_payload = |hop_index: usize| match hops.get(hop_index + 1) {
             Some(next_hop) => {
                 let HtlcTerms { amount, upfront_fee, .. } = next_hop.htlc;
-                HopPayload::Forward { scid: next_hop.scid, amount, expiry: compute_expiry(next_hop), upfront_fee }
+                HopPayload::Forward {
+                    scid: next_hop.scid,
+                    amount,
+                    expiry: compute_expiry(next_hop),
+                    upfront_fee,
+                    flags: 0,
+                }
             }
             None => HopPayload::Receive {
                 amount: invoice.amount_msat,

@@ -1,6 +1,7 @@
 //! The state of a link. Its submodules hold the session, the updates and the close.
 
 mod close;
+mod delays;
 mod epochs;
 mod session;
 mod updates;
@@ -23,7 +24,9 @@ use sablewire_proto::{
 };
 
 use super::{
+    backlog::AddBacklog,
     info::{CloseWait, LinkInfo, LinkPhase},
+    peer_delay::PeerDelay,
     round_trip::RoundTripEstimator,
     settle_log::SettleLog,
 };
@@ -138,6 +141,8 @@ pub(crate) struct Link {
     /// The keepalive intervals that have ended since the peer's last message.
     silent_interval_count: u8,
     round_trip: RoundTripEstimator,
+    delay: PeerDelay,
+    backlog: AddBacklog,
     close_wait: Option<CloseWait>,
     /// For the peer's next release.
     excess_failures: Vec<(HtlcId, FailurePacket)>,
@@ -173,6 +178,8 @@ impl Link {
             takeover_deadline: NodeTime(0),
             silent_interval_count: 0,
             round_trip: RoundTripEstimator::default(),
+            delay: PeerDelay::default(),
+            backlog: AddBacklog::default(),
             close_wait: None,
             excess_failures: Vec::new(),
             staged: Staged::default(),

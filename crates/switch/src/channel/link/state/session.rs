@@ -4,7 +4,7 @@ use sablewire_proto::{
     CircuitTag, HtlcId, MAX_EXPIRY_TICKS, MAX_SLOT_COUNT, Side,
     channel::Channel,
     onion::FailurePacket,
-    wire::{PeerMessage, Reestablish, RemovalKind, RouteQueue, RouteTiming, Update},
+    wire::{PeerMessage, Reestablish, RemovalKind, Update},
 };
 
 use super::{Link, Liveness, RoundTripEstimator, Session};
@@ -28,6 +28,8 @@ const CONNECT_TIMEOUT_MS: u64 = 5000;
 const MAX_SILENT_INTERVAL_COUNT: u8 = 3;
 /// The most that a long path adds to the timeout of a ping.
 const MAX_PATH_ALLOWANCE_MS: u64 = 10_000;
+/// A host daemon reports a silent machine after about this long. Its nodes get as long again to answer.
+const HOST_SILENCE_MS: u64 = 500;
 
 fn needs_acknowledgement(update: &Update) -> bool {
     !update.routing.is_empty() || update.delta.removals.iter().any(|removal| removal.kind == RemovalKind::Detached)
@@ -177,6 +179,7 @@ impl Link {
         self.session = Session::Active { retransmitted_sequence, has_peer_shut_down: message.has_agreed_to_close };
         (self.responsive_since, self.takeover_deadline) = (context.now(), NodeTime(0));
         self.add_deadlines.clear();
+        self.backlog = Default::default();
         self.may_be_rolled_back = false;
         // A peer that is behind adopts the proof that it was just shown.
         if !self.is_peer_behind(message) {
@@ -187,15 +190,17 @@ impl Link {
         }
         self.await_acknowledgement(context);
         self.resend_close_messages(context);
+        self.record_answer(context);
         // The path may have changed, and its length is best measured before it has a queue.
         (self.round_trip, self.silent_interval_count) = (RoundTripEstimator::new(context.now()), 0);
-        self.round_trip.record_ping(context.now());
+        self.record_ping(context);
         self.send_message(context, PeerMessage::Ping { scid: self.scid() });
     }
 
     pub fn end_session(&mut self, context: &mut Context) {
         if self.is_active() {
             self.connecting_until = Some(context.now().add_ms(CONNECT_TIMEOUT_MS));
+            self.record_silence(context.now(), 0);
         }
         (self.session, self.liveness) = (Session::Inactive, Liveness::Idle);
         context.waits.cancel(Task::Ping(self.scid()));
@@ -242,7 +247,7 @@ impl Link {
 
     /// Sends a ping behind this cycle's updates, and starts the peer's timeout.
     pub fn request_acknowledgement(&mut self, context: &mut Context) {
-        self.round_trip.record_ping(context.now());
+        self.record_ping(context);
         self.send_message(context, PeerMessage::Ping { scid: self.scid() });
         self.start_peer_timeout(context);
     }
@@ -272,13 +277,14 @@ impl Link {
         }
     }
 
-    /// Stops new HTLCs until the peer answers a ping.
-    pub fn expire_peer_timeout(&mut self, context: &mut Context) {
+    /// Reports that the peer's machine is silent. The peer is stalled, and soon gets no HTLCs at all, until it answers a ping.
+    pub fn shorten_peer_timeout(&mut self, context: &mut Context) {
+        self.record_silence(context.now(), HOST_SILENCE_MS);
         if self.is_active() && !matches!(self.liveness, Liveness::Pinged { .. }) {
             self.send_ping(context, self.liveness == Liveness::Idle);
         }
         if let Liveness::Pinged { timeout_at, .. } = &mut self.liveness {
-            *timeout_at = context.now().min(*timeout_at);
+            *timeout_at = context.now().add_ms(HOST_SILENCE_MS).min(*timeout_at);
         }
     }
 
@@ -291,11 +297,6 @@ impl Link {
         self.round_trip.record_ack(context.now());
         self.may_be_rolled_back = false;
         self.acknowledge_sequence(context, sequence);
-    }
-
-    /// Returns the queue of the route from this link on, for an HTLC from `added_at` that is fulfilled with `timing`.
-    pub fn measure_queue(&mut self, now: NodeTime, added_at: NodeTime, timing: RouteTiming) -> Option<RouteQueue> {
-        self.round_trip.record_fulfill(now, added_at, timing)
     }
 
     fn compute_path_allowance_ms(&self) -> u64 {
@@ -318,10 +319,12 @@ impl Link {
     }
 
     fn send_ping(&mut self, context: &mut Context, is_keepalive: bool) {
-        let timeout_at =
-            context.now().add_ms(context.config.peer_timeout_ms * 3 / 4 + self.compute_path_allowance_ms());
+        let timeout_ms = context.config.peer_timeout_ms;
+        let elapsed_ms =
+            if is_keepalive { timeout_ms / 4 } else { context.typical_delays.compute_ping_delay_ms(timeout_ms) };
+        let timeout_at = context.now().add_ms(timeout_ms - elapsed_ms + self.compute_path_allowance_ms());
         self.liveness = Liveness::Pinged { timeout_at, is_keepalive };
-        self.round_trip.record_ping(context.now());
+        self.record_ping(context);
         let message = PeerMessage::Ping { scid: self.scid() };
         // The answer to a ping that overtook an update would not acknowledge it.
         context.outbox.push_after_committed(Output::Message { peer: self.peer(), message });
@@ -339,7 +342,8 @@ impl Link {
     fn start_peer_timeout(&mut self, context: &mut Context) {
         if self.liveness == Liveness::Idle && self.is_active() {
             self.liveness = Liveness::Waiting;
-            context.schedule_after(Task::Ping(self.scid()), context.config.peer_timeout_ms / 4);
+            let delay_ms = context.typical_delays.compute_ping_delay_ms(context.config.peer_timeout_ms);
+            context.schedule_after(Task::Ping(self.scid()), delay_ms);
         }
     }
 
@@ -405,6 +409,8 @@ impl Link {
         let (previous_sequence, was_responsive) =
             (self.channel.acknowledged_sequence(), self.is_responsive(context.now()));
         apply(&mut self.channel);
+        self.record_answer(context);
+        self.backlog.record_acknowledgement(self.channel.acknowledged_sequence());
         while self.add_deadlines.front().is_some_and(|(sequence, _)| *sequence <= self.channel.acknowledged_sequence())
         {
             self.add_deadlines.pop_front();

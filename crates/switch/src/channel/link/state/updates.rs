@@ -91,6 +91,7 @@ impl Link {
         let update = Update { delta, routing: take(&mut staged.routing), statements, tags: Vec::new() };
         if !update.routing.is_empty() {
             self.set_add_deadline(context, update.delta.header.body.sequence);
+            self.backlog.record_update(update.delta.header.body.sequence, update.routing.len());
         }
         self.send_update(context, circuits, &update);
         self.log_event(LinkEvent::UpdateSent { update, acknowledged_sequence: self.channel.acknowledged_sequence() });

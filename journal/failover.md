@@ -1,0 +1,1 @@
+# Routing around stalled and slow machines
