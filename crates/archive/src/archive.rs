@@ -37,6 +37,34 @@ pub struct Archive {
     reclaimable_bytes: u64,
 }
 
+/// The records that an archive had at one time, for any thread.
+#[derive(Clone)]
+pub struct Reader {
+    segments: Vec<Arc<Segment>>,
+    rank_version: RankVersion,
+}
+
+fn read_values(
+    segments: &[Arc<Segment>],
+    rank_version: RankVersion,
+    start_index: u64,
+) -> impl Iterator<Item = Vec<u8>> {
+    let sources = segments.iter().map(move |segment| segment.read_records(start_index));
+    merge_records(sources, rank_version).map(|record| record.value)
+}
+
+impl Reader {
+    /// See [`Archive::read_values`].
+    pub fn read_values(&self, start_index: u64) -> impl Iterator<Item = Vec<u8>> {
+        read_values(&self.segments, self.rank_version, start_index)
+    }
+
+    /// Describes each file that a read has found damaged or missing.
+    pub fn list_damage(&self) -> impl Iterator<Item = &str> {
+        self.segments.iter().filter_map(|segment| segment.get_damage())
+    }
+}
+
 impl Archive {
     /// The most jobs of one archive that run at once.
     pub const MAX_JOB_COUNT: usize = MAX_COMPACTION_COUNT + 1;
@@ -95,8 +123,11 @@ impl Archive {
 
     /// Returns the values of the records from `start_index` on, in order of index.
     pub fn read_values(&self, start_index: u64) -> impl Iterator<Item = Vec<u8>> {
-        let sources = self.segments.iter().map(move |segment| segment.read_records(start_index));
-        merge_records(sources, self.rank_version).map(|record| record.value)
+        read_values(&self.segments, self.rank_version, start_index)
+    }
+
+    pub fn create_reader(&self) -> Reader {
+        Reader { segments: self.segments.clone(), rank_version: self.rank_version }
     }
 
     /// Returns the values of the records whose [`NewRecord::sequence`] is in `range`, in that order.
@@ -105,8 +136,9 @@ impl Archive {
         merge_sorted(sources, |(sequence, _)| *sequence).map(|(_, record)| record.value)
     }
 
-    pub fn has_dropped_records(&self) -> bool {
-        self.dropped.is_some()
+    /// Of the records that retention has dropped.
+    pub fn get_dropped_bounds(&self) -> Option<TimeBounds> {
+        self.dropped
     }
 
     /// Each record that was added, and that a preceding look-up has not found, is within one of these bounds.

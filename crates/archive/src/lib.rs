@@ -15,7 +15,7 @@ mod merge;
 mod rebuild;
 mod segment;
 
-pub use archive::Archive;
+pub use archive::{Archive, Reader};
 pub use directory::{Directory, MemoryDirectory, ReadAt};
 pub use job::{Job, JobOutcome, NewRecord};
 pub use manifest::{Manifest, TimeBounds};

@@ -247,6 +247,16 @@ impl Client {
         self.download(&append_query("/v1/forwards.csv", query)).await
     }
 
+    /// With `kind`, a page can be short, even empty, and still have a `next_index`.
+    pub async fn list_movements(&self, query: &MovementQuery) -> Result<Page<Movement>> {
+        self.get(&append_query("/v1/movements", query)).await
+    }
+
+    /// Returns every matching movement as CSV.
+    pub async fn export_movements(&self, query: &MovementQuery) -> Result<Download> {
+        self.download(&append_query("/v1/movements.csv", query)).await
+    }
+
     pub async fn download_backup(&self) -> Result<Download> {
         self.download("/v1/backup").await
     }

@@ -457,7 +457,7 @@ impl LedgerState {
             }
             &Operation::Transfer { payee, amount } => {
                 self.transaction_counts.transfer += 1;
-                self.transfers.insert((author, transaction.nonce), (payee, amount));
+                self.record_transfer(author, transaction.nonce, payee, amount);
                 self.transfer_funds(author, payee, amount);
                 None
             }

@@ -547,6 +547,7 @@ fn build_heartbeat(
         registration_fee: state.parameters.registration_fee_msat,
         account: Account { balance_msat: account.balance_msat, fee_paid_msat: account.fee_paid_msat },
         fee_debt: account.fee_debt_msat,
+        transfers: state.transfer_totals.get(&node_id).copied().unwrap_or_default(),
         lease_ms,
         disk_token: state.get_disk_token(&node_id),
         graph_version: state.graph_version,

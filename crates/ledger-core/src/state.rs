@@ -9,7 +9,7 @@ use sablewire_proto::{
     ledger::{
         Account, AccountRecord, ChannelRecord, ChannelRules, ChannelStatus, DiskToken, FinalState, LateSettle,
         LedgerEvent, LedgerParameters, MAX_INLINE_UPDATE_COUNT, NodeGrant, PaidProof, Registration, StandbyRecord,
-        Transaction, TransactionCounts,
+        Transaction, TransactionCounts, TransferTotals,
     },
     proof::{ChannelEvidence, HashLock, Signed},
 };
@@ -102,6 +102,7 @@ impl AccountState {
 
 /// Everything that is durable. Create it with [`LedgerState::from_genesis`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(init = sum_transfers)]
 pub struct LedgerState {
     pub(crate) parameters: LedgerParameters,
     pub(crate) tick: Tick,
@@ -128,6 +129,9 @@ pub struct LedgerState {
     pub(crate) late_settle_keys: BTreeSet<(Scid, Side, HtlcId)>,
     /// The payee and the amount, by author and nonce.
     pub(crate) transfers: BTreeMap<(NodeId, u64), (NodeId, Msat)>,
+    /// Derived from `transfers`.
+    #[borsh(skip)]
+    pub(crate) transfer_totals: BTreeMap<NodeId, TransferTotals>,
     /// A node with neither an entry nor a tombstone has the default rules.
     pub(crate) channel_rules: BTreeMap<NodeId, ChannelRules>,
     pub(crate) checkpoints: CheckpointHistory,
@@ -296,6 +300,20 @@ impl LedgerState {
             .chain(self.late_settles.values().flatten().map(|settle| &settle.scid))
             .find(|scid| !self.channels.contains_key(scid))
             .copied()
+    }
+
+    pub(crate) fn record_transfer(&mut self, author: NodeId, nonce: u64, payee: NodeId, amount: Msat) {
+        self.transfers.insert((author, nonce), (payee, amount));
+        let sent_msat = &mut self.transfer_totals.entry(author).or_default().sent_msat;
+        *sent_msat = sent_msat.wrapping_add(amount.0);
+        let received_msat = &mut self.transfer_totals.entry(payee).or_default().received_msat;
+        *received_msat = received_msat.wrapping_add(amount.0);
+    }
+
+    fn sum_transfers(&mut self) {
+        for ((author, nonce), (payee, amount)) in std::mem::take(&mut self.transfers) {
+            self.record_transfer(author, nonce, payee, amount);
+        }
     }
 
     pub(crate) fn insert_channel(&mut self, channel: ChannelRecord) {

@@ -331,7 +331,7 @@ fn sequence_lists_the_retained_records_in_its_own_order() {
         let (directory, mut archive) = create_archive();
         add_records(&mut archive, 0..3000, max_bytes);
         let archive = open_archive(directory, archive.build_manifest());
-        assert_eq!(archive.has_dropped_records(), max_bytes != NO_LIMIT);
+        assert_eq!(archive.get_dropped_bounds().is_some(), max_bytes != NO_LIMIT);
         for range in [0..4000, 1234..2900, 2990..2990] {
             let is_listed = |index: &u64| get_sequence(*index).is_some_and(|sequence| range.contains(&sequence));
             let mut indices = Vec::from_iter((0..3000).filter(is_listed).filter(|index| has_record(&archive, *index)));

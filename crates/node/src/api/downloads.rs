@@ -32,7 +32,7 @@ use crate::{
 /// Keeps the trailer within the limits of HTTP clients.
 const MAX_WARNING_COUNT: usize = 20;
 
-type WriteChunk<'a> = dyn Fn(Vec<u8>) -> io::Result<()> + 'a;
+pub(super) type WriteChunk<'a> = dyn Fn(Vec<u8>) -> io::Result<()> + 'a;
 
 pub struct Download {
     accepts_trailers: bool,
@@ -55,8 +55,8 @@ impl AsRef<[u8]> for Chunk {
 
 /// How a client can learn that its download is incomplete.
 pub struct DownloadClient {
-    version: Version,
-    accepts_trailers: bool,
+    pub(super) version: Version,
+    pub(super) accepts_trailers: bool,
 }
 
 impl Input for DownloadClient {
@@ -69,7 +69,7 @@ impl Input for DownloadClient {
     fn describe(operation: &mut Operation) {
         operation.add_response_header(
             RETENTION_HEADER,
-            "The forwards that retention has removed, if an export could have matched them. A trailer of this name has \
+            "The rows that retention has removed, if an export could have matched them. A trailer of this name has \
              those that it removes during the export.",
         );
     }
@@ -170,7 +170,7 @@ impl Api {
 
     /// HTTP/1.0 has no chunks, so an aborted response looks complete unless it has a `Content-Length`. A first run of
     /// `produce` measures that.
-    async fn serve_download(
+    pub(super) async fn serve_download(
         &self,
         version: Version,
         download: Download,

@@ -11,6 +11,7 @@ mod history;
 mod invoices;
 mod ledger;
 mod metrics;
+mod movements;
 mod openapi;
 mod operations;
 mod payments;

@@ -214,6 +214,12 @@ fn list_forward_endpoints() -> Vec<Endpoint> {
         ),
         get("/v1/forwards/{index}", "getForward", "One forward with the explanation of its refusal.")
             .serve_json(|api, Path(index)| async move { api.get_forward(index).await }),
+        get("/v1/movements", "listMovements", "The books: every change of the node's funds.")
+            .serve_json(|api, Query(query)| async move { api.list_movements(query).await }),
+        get("/v1/movements.csv", "exportMovements", "Every matching movement, whatever the limit.").serve_response(
+            |operation| operation.set_response_type("text/csv"),
+            |api, (Query(query), client)| async move { api.export_movements(query, client).await },
+        ),
         get("/v1/fees", "getFeeReport", "Forward counts and income by channel.")
             .serve_json(|api, Query(range)| async move { api.get_fee_report(range).await }),
         get("/v1/fees/series", "getFeeSeries", "Forward counts and income over time.")

@@ -317,6 +317,13 @@ pub enum LedgerRequest {
     SubmitAsOwner { instance_id: InstanceId, disk_tokens: DiskTokenPair, transaction: Box<Signed<Transaction>> } = 11,
 }
 
+/// The sums of an account's transfers, modulo 2^64.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TransferTotals {
+    pub received_msat: u64,
+    pub sent_msat: u64,
+}
+
 /// Every change to a subscribed channel through `tick` precedes this on the connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Heartbeat {
@@ -331,6 +338,7 @@ pub struct Heartbeat {
     pub registration_fee: Msat,
     pub account: Account,
     pub fee_debt: Msat,
+    pub transfers: TransferTotals,
     /// No other process gets the node for this long after the request. 0 unless the owner has requested the heartbeat.
     pub lease_ms: u64,
     pub disk_token: DiskToken,

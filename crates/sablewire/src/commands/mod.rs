@@ -93,6 +93,7 @@ define_commands! {
     Paymentstatus => paymentstatus,
     Listpayments => listpayments,
     Listforwards => listforwards,
+    Listmovements => listmovements,
     Feereport => feereport,
     Export => export,
     Alerts => alerts,

@@ -1,6 +1,7 @@
 //! Tests that run the `sablewire` binary as real processes.
 
 mod access;
+mod books;
 mod channel_rules;
 mod clock_steps;
 mod cluster;

@@ -1,7 +1,6 @@
 //! CSV files as programs, editors and spreadsheets save them.
 
 use std::{
-    borrow::Cow,
     fs::File,
     io::Read,
     path::{Path, PathBuf},
@@ -10,6 +9,8 @@ use std::{
 use csv::StringRecord;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use serde::Serialize;
+
+pub use sablewire_api::escape_formula;
 
 use super::{FileError, compute_line, read_text, values::normalize_name};
 
@@ -196,9 +197,4 @@ impl TableWriter {
             .and_then(|mut writer| Ok(writer.flush()?))
             .map_err(|error| FileError::from_write_error(&self.path, error))
     }
-}
-
-/// Prefixes an apostrophe to text that a spreadsheet would evaluate. Distinct inputs stay distinct.
-pub fn escape_formula(text: &str) -> Cow<'_, str> {
-    if text.starts_with(['=', '+', '-', '@', '\t', '\r', '\'']) { format!("'{text}").into() } else { text.into() }
 }

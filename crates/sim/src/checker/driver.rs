@@ -18,6 +18,8 @@ const FUNDING_AMOUNT: Msat = Msat(1_000_000_000);
 const NOTICE_TIMEOUT_MS: u64 = 15_000;
 /// A reservation outlasts the last hop by the route's expiry deltas, and a margin of at most 512 ticks.
 const MAX_RESERVATION_LEAD_TICKS: u64 = 1024;
+/// A drained node has booked the last changes of its ledger account after this long.
+const BOOKING_TIMEOUT_MS: u64 = 5000;
 
 impl Checker {
     /// Returns whether the receiver `node` has fulfilled its HTLC of `payment_hash` and `expiry`, and has lost no write since the add.
@@ -77,13 +79,17 @@ impl World {
     pub fn drain_and_verify(&mut self, timeout_ms: u64) -> CheckResult {
         let deadline_ms = self.now_ms() + timeout_ms;
         let (mut busy_at_ms, mut solvent_at_ms) = (self.now_ms(), vec![self.now_ms(); self.list_nodes().len()]);
+        let mut lagging_since_ms = None;
         while self.get_checker_mut().violation.is_none() && self.now_ms() < deadline_ms {
             if !self.commit_if_drained() || self.has_pending_cancellation() {
-                busy_at_ms = self.now_ms();
+                (busy_at_ms, lagging_since_ms) = (self.now_ms(), None);
             } else if !(self.has_accepted_invoice() || self.has_detached_htlcs() || self.has_unanswered_close())
                 || self.now_ms() >= busy_at_ms + NOTICE_TIMEOUT_MS
             {
-                break;
+                let booking_deadline_ms = *lagging_since_ms.get_or_insert(self.now_ms()) + BOOKING_TIMEOUT_MS;
+                if self.now_ms() >= booking_deadline_ms || !self.advance_lagging_books() {
+                    break;
+                }
             }
             for node in self.config.unfunded_nodes.clone() {
                 if self.find_switch(node).is_none_or(|switch| switch.get_info().pending_late_settle_msat == Msat::ZERO)

@@ -13,6 +13,7 @@ macro_rules! ensure {
     };
 }
 
+mod books;
 mod claim_deadlines;
 mod coverage;
 mod direction;

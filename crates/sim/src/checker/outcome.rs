@@ -78,7 +78,8 @@ impl Checker {
         intact_nodes.try_for_each(|node| {
             self.check_funds(world, node)?;
             self.check_forward_events(world, node)
-        })
+        })?;
+        world.list_nodes().filter(|node| self.is_honest(*node)).try_for_each(|node| self.check_books(world, node))
     }
 
     pub(super) fn list_htlcs(&self) -> impl Iterator<Item = (&Direction, &HtlcRecord)> {
@@ -86,7 +87,7 @@ impl Checker {
     }
 
     /// Returns whether `node` and all its peers are honest, and it has kept its disk.
-    fn has_exact_records(&self, node: NodeIndex) -> bool {
+    pub(super) fn has_exact_records(&self, node: NodeIndex) -> bool {
         !self.has_lost_data(node) && self.has_reliable_channels(node)
     }
 

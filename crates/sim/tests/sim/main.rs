@@ -1,4 +1,5 @@
 mod abandoned_writes;
+mod books;
 mod campaign;
 mod cancellations;
 mod channel_upkeep;

@@ -28,7 +28,12 @@ fn get_repeated_status(world: &mut World, invoice: &Invoice, key: &str) -> Optio
 }
 
 fn count_segments(world: &World, node: NodeIndex) -> usize {
-    world.find_switch(node).unwrap().list_result_segments().count()
+    world
+        .find_switch(node)
+        .unwrap()
+        .list_result_segments()
+        .filter(|segment| !segment.file_name().starts_with("movements"))
+        .count()
 }
 
 #[test]

@@ -20,7 +20,7 @@ use super::feed::{Feed, FeedIndex};
 use crate::runtime::Context;
 
 /// Bounds the time for which encoding a batch delays a cycle.
-const MAX_BATCH_SIZE: usize = 4096;
+pub(super) const MAX_BATCH_SIZE: usize = 4096;
 
 /// Each class has its own archive and size limit, so failures cannot displace payments.
 #[derive(Clone, Copy, PartialEq, Eq)]

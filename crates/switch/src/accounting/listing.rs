@@ -74,7 +74,7 @@ fn read_feed_page<T: HistoryEntry, V>(
         )
     });
     let is_incomplete = (entries.len() as u64) < next_index - start_index
-        && classes.iter().any(|class| history.get_archive(*class).has_dropped_records());
+        && classes.iter().any(|class| history.get_archive(*class).get_dropped_bounds().is_some());
     let retention = is_incomplete
         .then(|| format!("retention may have dropped {} from feed index {start_index} to {next_index}", T::NAME));
     let warnings = losses.chain(retention).chain(history.list_damage().map(String::from)).collect();

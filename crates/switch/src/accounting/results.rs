@@ -17,9 +17,13 @@ const ENTRY_BYTES: u64 = 256;
 
 /// The archive that a job belongs to.
 #[derive(Clone, Copy)]
-pub struct ArchiveId {
-    is_for_invoices: bool,
-    class: ResultClass,
+pub struct ArchiveId(Content);
+
+#[derive(Clone, Copy)]
+enum Content {
+    Invoices(ResultClass),
+    Payments(ResultClass),
+    Movements,
 }
 
 pub(crate) fn compute_record_bounds(state: &State) -> TimeBounds {
@@ -28,7 +32,7 @@ pub(crate) fn compute_record_bounds(state: &State) -> TimeBounds {
 
 impl Switch {
     /// The most archive jobs that run at once.
-    pub const MAX_ARCHIVE_JOB_COUNT: usize = 4 * Archive::MAX_JOB_COUNT;
+    pub const MAX_ARCHIVE_JOB_COUNT: usize = 5 * Archive::MAX_JOB_COUNT;
 
     /// Returns the next write of finished invoices or payments. No output waits for it, so run it on another thread.
     pub fn start_archive_job(&mut self) -> Option<(ArchiveId, Job)> {
@@ -38,18 +42,20 @@ impl Switch {
             return None;
         }
         if let Some((class, job)) = state.invoices.history_mut().start_job(context) {
-            return Some((ArchiveId { is_for_invoices: true, class }, job));
+            return Some((ArchiveId(Content::Invoices(class)), job));
         }
-        let (class, job) = state.payments.history_mut().start_job(context)?;
-        Some((ArchiveId { is_for_invoices: false, class }, job))
+        if let Some((class, job)) = state.payments.history_mut().start_job(context) {
+            return Some((ArchiveId(Content::Payments(class)), job));
+        }
+        Some((ArchiveId(Content::Movements), state.accounting.books.log.start_job(context)?))
     }
 
     /// The work of a failed job is offered again.
     pub fn finish_archive_job(&mut self, id: ArchiveId, outcome: JobOutcome) {
-        if id.is_for_invoices {
-            self.state.invoices.history_mut().finish_job(id.class, outcome);
-        } else {
-            self.state.payments.history_mut().finish_job(id.class, outcome);
+        match id.0 {
+            Content::Invoices(class) => self.state.invoices.history_mut().finish_job(class, outcome),
+            Content::Payments(class) => self.state.payments.history_mut().finish_job(class, outcome),
+            Content::Movements => self.state.accounting.books.log.finish_job(outcome),
         }
         if self.is_snapshot_due() {
             self.state.request_record();
@@ -66,7 +72,8 @@ impl Switch {
     /// Returns the files to delete once a snapshot that is encoded now, or later, is durable in the WAL.
     pub fn take_obsolete_result_files(&mut self) -> Vec<String> {
         let invoice_files = self.state.invoices.history_mut().take_obsolete_files();
-        invoice_files.chain(self.state.payments.history_mut().take_obsolete_files()).collect()
+        let result_files = invoice_files.chain(self.state.payments.history_mut().take_obsolete_files());
+        result_files.chain(self.state.accounting.books.log.take_obsolete_files()).collect()
     }
 
     /// Returns the segments that a snapshot encoded now refers to.
@@ -90,6 +97,9 @@ impl Switch {
                 writer,
             )
         })
+        .or_else(|| {
+            self.state.accounting.books.log.rebuild_file(&previous.state.accounting.books.log, file_name, writer)
+        })
         .unwrap_or(Err(io::ErrorKind::NotFound.into()))
     }
 
@@ -109,6 +119,8 @@ impl Switch {
     }
 
     fn list_archives(&self) -> impl Iterator<Item = &Archive> {
-        self.state.invoices.history().list_archives().chain(self.state.payments.history().list_archives())
+        let results =
+            self.state.invoices.history().list_archives().chain(self.state.payments.history().list_archives());
+        results.chain([self.state.accounting.books.log.archive()])
     }
 }

@@ -3,10 +3,12 @@
 use std::{io, mem::take, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use sablewire_api::{ForwardEvent, ForwardStatus, SupersededForwards, Totals};
-use sablewire_proto::Msat;
+use sablewire_api::{ForwardEvent, ForwardStatus, Movement, MovementKind, SupersededForwards, Totals};
+use sablewire_archive::Directory;
+use sablewire_proto::{Msat, Timestamp};
 
-use crate::runtime::{Context, Output};
+use super::books::{Books, to_signed};
+use crate::runtime::{Context, NodeTime, Output};
 
 /// Bounds the state that a payer can cause by settling failed forwards.
 const MAX_SUPERSEDED_FORWARD_COUNT: usize = 65_536;
@@ -31,8 +33,9 @@ pub(crate) struct TotalsRecord(pub Vec<u64>);
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct TotalsDelta(Vec<(u8, u64)>);
 
-#[derive(Default)]
 pub(crate) struct Accounting {
+    pub books: Books,
+    pub(super) next_comparison_time: NodeTime,
     totals: Totals,
     next_forward_index: u64,
     /// The upfront fees of pending forwards that the totals of storage format 1 already include.
@@ -71,6 +74,21 @@ fn add_to_total(total: &mut Msat, amount: Msat) {
 }
 
 impl Accounting {
+    pub fn new(result_directory: &Arc<dyn Directory>, now: Timestamp) -> Self {
+        let (next_comparison_time, totals, next_forward_index, prebooked_fee, superseded_forwards, unsaved_events) =
+            Default::default();
+        let books = Books::new(result_directory, now);
+        Self {
+            books,
+            next_comparison_time,
+            totals,
+            next_forward_index,
+            prebooked_fee,
+            superseded_forwards,
+            unsaved_events,
+        }
+    }
+
     pub fn totals(&self) -> &Totals {
         &self.totals
     }
@@ -99,6 +117,7 @@ impl Accounting {
 
     /// Adds a finished forward and its fees to the totals and the history, and returns it with its index and time.
     pub fn book_forward(&mut self, context: &mut Context, mut event: ForwardEvent) -> ForwardEvent {
+        self.books.prepare_period(&self.totals);
         let totals = &mut self.totals;
         *match event.status {
             ForwardStatus::Settled => &mut totals.settled_forward_count,
@@ -142,20 +161,41 @@ impl Accounting {
     }
 
     pub fn book_attempt(&mut self, upfront_fee: Msat) {
+        self.books.prepare_period(&self.totals);
         add_to_total(&mut self.totals.upfront_fee_paid_msat, upfront_fee);
     }
 
-    pub fn book_payment(&mut self, amount: Msat, success_fee: Msat) {
+    /// `subject` has the fields that identify the payment.
+    pub fn book_payment(&mut self, subject: Movement, amount: Msat, success_fee: Msat) {
+        self.add_movement(Movement {
+            kind: MovementKind::Payment,
+            amount_msat: -to_signed(amount + success_fee),
+            success_fee_msat: success_fee,
+            ..subject
+        });
         add_to_total(&mut self.totals.sent_msat, amount);
         add_to_total(&mut self.totals.success_fee_paid_msat, success_fee);
     }
 
-    pub fn book_receipt(&mut self, amount: Msat) {
+    /// `subject` has the fields that identify the invoice.
+    pub fn book_receipt(&mut self, subject: Movement, amount: Msat) {
+        self.add_movement(Movement { kind: MovementKind::Receipt, amount_msat: to_signed(amount), ..subject });
         add_to_total(&mut self.totals.received_msat, amount);
     }
 
     pub fn book_surplus(&mut self, amount: Msat) {
-        add_to_total(&mut self.totals.surplus_msat, amount);
+        if amount > Msat::ZERO {
+            self.books.prepare_period(&self.totals);
+            add_to_total(&mut self.totals.surplus_msat, amount);
+        }
+    }
+
+    pub fn add_movement(&mut self, movement: Movement) {
+        self.books.add_movement(&self.totals, movement);
+    }
+
+    pub fn end_period(&mut self) {
+        self.books.end_period(&self.totals);
     }
 
     pub fn encode_totals(&self) -> TotalsRecord {
@@ -200,12 +240,15 @@ mod tests {
 
     #[test]
     fn lifetime_amounts_saturate() {
-        let mut accounting = Accounting::default();
+        let mut accounting = Accounting::new(
+            &(Arc::new(sablewire_archive::MemoryDirectory::default()) as Arc<dyn Directory>),
+            Timestamp(0),
+        );
         let field_count = accounting.encode_totals().0.len();
         accounting.restore_totals(TotalsRecord(vec![u64::MAX; field_count]));
         accounting.book_attempt(Msat(1));
-        accounting.book_payment(Msat(1), Msat(1));
-        accounting.book_receipt(Msat(1));
+        accounting.book_payment(Movement::default(), Msat(1), Msat(1));
+        accounting.book_receipt(Movement::default(), Msat(1));
         accounting.book_surplus(Msat(1));
         assert_eq!(accounting.encode_totals().0, vec![u64::MAX; field_count]);
     }

@@ -35,6 +35,7 @@ impl Switch {
         } else {
             self.state.set_link_info(LinkInfo::new(record, side, self.context.config.default_policy));
             self.state.recovery.add_channel(scid);
+            self.book_channel_open(scid);
             // The graph has the peer's address.
             self.request_heartbeat();
         }

@@ -94,6 +94,7 @@ impl Switch {
         }
         self.discard_unsubmitted_proofs(scid, plan.next_outgoing_id);
         self.state.links.get_mut(scid).set_phase(LinkPhase::PaidOut);
+        self.book_channel_close(scid);
         self.state.recovery.set_overpayment(scid, plan.overpayment);
         self.refund_overpayment(scid, None);
         self.add_refund(scid, LateSettle::FEE_REFUND_ID, plan.unpaid_fee);

@@ -108,6 +108,7 @@ impl Switch {
         if heartbeat.account.fee_paid_msat.max(heartbeat.fee_debt) == Msat::ZERO {
             state.recovery.confirm_new_node();
         }
+        self.reconcile_books(&heartbeat);
         self.bound_predecessors();
         self.store_grant_time();
         self.correct_lost_period();
@@ -157,6 +158,9 @@ impl Switch {
         self.request_heartbeat();
         match (purpose, operation, receipt) {
             (Purpose::Command { .. }, _, receipt) => {
+                if let Receipt::Transferred { payee, amount } = receipt {
+                    self.state.accounting.books.record_transfer(payee, amount);
+                }
                 self.context.outbox.push_durable(Output::Receipt { nonce, receipt })
             }
             (Purpose::LateSettle(key), ..) => self.finish_late_settle(key),

@@ -15,7 +15,8 @@ pub(crate) fn handle_htlc_settle(switch: &mut Switch, index: u64, scid: Scid, am
     let Switch { context, state, .. } = switch;
     let is_new = state.invoices.settle_invoice(context, state.recovery.lost_period(), index);
     if is_new {
-        state.accounting.book_receipt(amount);
+        let record = state.invoices.history().get(index).expect("the invoice was just changed");
+        state.accounting.book_receipt(record.to_movement(), amount);
         let (now_ms, tick_ms) = (context.now().0, context.ticks.tick_ms);
         let receipt = Receipt { now_ms, tick_ms, channel_id: scid.0, amount_msat: amount.0 };
         state.admission_control.log_event(AdmissionEvent::PaymentReceived(receipt));

@@ -33,6 +33,7 @@ impl Switch {
     /// Sets the time of the following inputs. Timeouts run in the next commit, after those inputs.
     pub fn set_time(&mut self, time: Time) {
         let step_ms = self.context.clock.set_time(time, self.context.waits.first_time());
+        self.state.accounting.books.now = time.wall;
         if step_ms > 0 {
             self.extend_lost_period();
         }

@@ -103,7 +103,8 @@ impl Switch {
         if let Some((amount, success_fee)) =
             state.payments.settle_payment(context, payment_index, router, opening.preimage, queue)
         {
-            state.accounting.book_payment(amount, success_fee);
+            let record = state.payments.history().get(payment_index).expect("the payment was just active");
+            state.accounting.book_payment(record.to_movement(), amount, success_fee);
         }
     }
 

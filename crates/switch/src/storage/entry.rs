@@ -10,7 +10,7 @@ use sablewire_proto::{
 };
 
 use crate::{
-    accounting::{FeedRecord, HistoryManifest, TotalsDelta, TotalsRecord},
+    accounting::{BooksRecord, FeedRecord, HistoryManifest, MovementManifest, TotalsDelta, TotalsRecord},
     channel::{LinkEvent, LinkInfo},
     forwarding::{Fingerprint, HtlcKey, IncomingDelta, IncomingHtlc, OutgoingDelta, OutgoingHtlc},
     ledger::{OwnershipRecord, ReceivedSettlesRecord, SignedCheckpoint},
@@ -123,4 +123,8 @@ pub(crate) enum Entry<'a> {
     InvoiceFeed(Cow<'a, FeedRecord>) = 62,
     PaymentFeed(Cow<'a, FeedRecord>) = 63,
     FirstGrant(FirstGrant) = 64,
+    Books(Cow<'a, BooksRecord>) = 65,
+    /// An encoded `Movement`.
+    Movement(Cow<'a, [u8]>) = 66,
+    Movements(Box<MovementManifest>) = 67,
 }

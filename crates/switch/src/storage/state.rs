@@ -64,7 +64,7 @@ impl State {
         snapshot: Option<&[u8]>,
         records: impl IntoIterator<Item = impl AsRef<[u8]>>,
     ) -> Result<(Self, Option<NodeTime>), RecoveryError> {
-        let (links, circuits, accounting, recovery, saved_totals) = Default::default();
+        let (links, circuits, recovery, saved_totals) = Default::default();
         let admission_control = AdmissionControl::new(context.config.admission.clone());
         let mut state = Self {
             links,
@@ -73,7 +73,7 @@ impl State {
             payments: OutboundPayments::new(result_directory),
             own_settles: OwnSettleTable::default(),
             admission_control,
-            accounting,
+            accounting: Accounting::new(result_directory, context.clock.wall_time()),
             recovery,
             ownership: NodeOwnership::default(),
             ledger_checkpoint: LedgerCheckpoint::default(),
@@ -209,6 +209,7 @@ impl State {
             || self.ownership.has_changes()
             || self.ledger_checkpoint.has_changes()
             || self.received_settles.has_changes()
+            || self.accounting.books.has_changes()
             || self.are_settings_changed
             || *self.accounting.totals() != self.saved_totals
     }
@@ -252,6 +253,8 @@ impl State {
             next_forward_index: accounting.next_forward_index(),
             prebooked_fee: accounting.prebooked_fee(),
         });
+        write(Entry::Books(Borrowed(accounting.books.record())));
+        write(Entry::Movements(Box::new(accounting.books.log.build_manifest())));
         for (&settled_index, failed_event) in accounting.get_superseded_forwards().iter() {
             write(Entry::SupersededForward { settled_index, failed_event: failed_event.clone() });
         }
@@ -310,6 +313,8 @@ impl State {
             }
             write(Entry::Forward(event));
         }
+        self.accounting.books.take_change().into_iter().for_each(|record| write(Entry::Books(Borrowed(record))));
+        self.accounting.books.log.drain_changes().for_each(|bytes| write(Entry::Movement(Borrowed(bytes))));
         self.circuits.drain_changes(|circuits, htlc, extent| match extent {
             Extent::Whole => write_htlc_entries(circuits, htlc, &mut write),
             Extent::Delta => write(build_htlc_delta(circuits, htlc).expect("a removal changes the whole record")),
@@ -414,6 +419,9 @@ impl State {
                     Some(reputation.into_owned()),
                 );
             }
+            Entry::Books(record) => self.accounting.books.restore_record(record.into_owned()),
+            Entry::Movement(bytes) => self.accounting.books.log.restore_movement(bytes.into_owned())?,
+            Entry::Movements(manifest) => self.accounting.books.log.load_manifest(*manifest),
             Entry::Forward(event) => self.accounting.emit_forward(context, event),
             Entry::FailedForward(key, event) => {
                 _ = self.circuits.update_incoming(key, |incoming| incoming.failed_event = Some(event))

@@ -22,6 +22,7 @@ pub mod listchannels;
 pub mod listforwards;
 pub mod listhtlcs;
 pub mod listinvoices;
+pub mod listmovements;
 pub mod listpayments;
 pub mod listpeers;
 pub mod openchannel;

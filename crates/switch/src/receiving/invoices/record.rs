@@ -1,7 +1,7 @@
 //! The stored form of an invoice.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use sablewire_api::{HoldAction, InvoiceStatus, InvoiceView};
+use sablewire_api::{HoldAction, InvoiceStatus, InvoiceView, Movement};
 use sablewire_archive::TimeBounds;
 use sablewire_proto::{
     PaymentHash, Preimage, Tick, Timestamp,
@@ -165,6 +165,11 @@ impl InvoiceRecord {
     /// Returns whether the open invoice has expired at `now`, or the application has cancelled it.
     pub fn is_cancellation_due(&self, now: Timestamp) -> bool {
         self.invoice.expires_at_ms <= now || self.is_reservation_cancelled()
+    }
+
+    pub fn to_movement(&self) -> Movement {
+        let reference = self.extension.label.as_deref().map(String::from);
+        Movement { payment_hash: Some(self.invoice.payment_hash), reference, ..Movement::default() }
     }
 
     pub fn to_view(&self) -> InvoiceView {

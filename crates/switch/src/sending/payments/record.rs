@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_admission::Headroom;
-use sablewire_api::{OUTCOME_UNKNOWN, PaymentOptions, PaymentStatus, PaymentView};
+use sablewire_api::{Movement, OUTCOME_UNKNOWN, PaymentOptions, PaymentStatus, PaymentView};
 use sablewire_archive::TimeBounds;
 use sablewire_proto::{
     Msat, NodeId, PaymentHash, Preimage, Scid, Tick, Timestamp,
@@ -249,7 +249,14 @@ pub(super) fn format_generated_key_prefix(payment_hash: PaymentHash) -> String {
 
 impl PaymentRecord {
     pub fn has_generated_key(&self) -> bool {
-        self.idempotency_key.starts_with(&format_generated_key_prefix(self.payment_hash))
+        // The first test spares most payments the formatting.
+        self.idempotency_key.len() > 2 * size_of::<PaymentHash>()
+            && self.idempotency_key.starts_with(&format_generated_key_prefix(self.payment_hash))
+    }
+
+    pub fn to_movement(&self) -> Movement {
+        let reference = (!self.has_generated_key()).then(|| self.idempotency_key.clone());
+        Movement { node_id: self.receiver, payment_hash: Some(self.payment_hash), reference, ..Movement::default() }
     }
 
     pub fn active(&self) -> Option<&ActivePayment> {

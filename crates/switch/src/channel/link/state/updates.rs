@@ -30,6 +30,10 @@ impl Link {
         self.spendable_balance() + htlcs.map(|htlc| htlc.amount).sum()
     }
 
+    pub fn sum_staged_fees(&self) -> Msat {
+        self.staged.adds.iter().map(|add| add.upfront_fee).sum()
+    }
+
     pub fn is_proof_full(&self) -> bool {
         self.channel.outgoing.proof.htlcs.len() + self.staged.adds.len() >= MAX_PROOF_HTLC_COUNT
     }
