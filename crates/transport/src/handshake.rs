@@ -105,7 +105,7 @@ impl Transport {
         let _permit = self.budget.acquire_dial_permit().await;
         self.run_with_timeout(Box::pin(async {
             let mut stream = self.open_socket(address.to_string()).await?;
-            let mut noise = create_builder()?.build_initiator()?;
+            let mut noise = create_builder(expected_id == self.network_id)?.build_initiator()?;
             stream.write_all(&self.write_hello(&mut noise)?).await?;
             let mut response = [0; RESPONSE_BYTES];
             stream.read_exact(&mut response).await?;
@@ -183,7 +183,7 @@ impl Transport {
         request: ConnectionRequest,
         permit: Option<SemaphorePermit<'_>>,
     ) -> Result<Connection, TransportError> {
-        let mut noise = create_builder()?.build_responder()?;
+        let mut noise = create_builder(self.keyring.node_id() == self.network_id)?.build_responder()?;
         let hello = read_hello(&request.0, &mut noise)?;
         let response = self.write_hello(&mut noise)?;
         if let Err(error) = self.check_hello(&hello) {
@@ -263,8 +263,11 @@ impl Transport {
     }
 }
 
-pub(crate) fn create_builder() -> Result<snow::Builder<'static>, snow::Error> {
-    snow::Builder::with_resolver(NOISE_PROTOCOL.parse()?, Box::new(AwsLcResolver)).prologue(b"sablewire")
+/// A process that returns to a memory snapshot repeats its nonces. The ledger acts on unsigned requests that pass an untrusted
+/// relay, so a session with `is_responder_ledger` must stay unforgeable even then.
+pub(crate) fn create_builder(is_responder_ledger: bool) -> Result<snow::Builder<'static>, snow::Error> {
+    let resolver = AwsLcResolver { resists_nonce_reuse: is_responder_ledger };
+    snow::Builder::with_resolver(NOISE_PROTOCOL.parse()?, Box::new(resolver)).prologue(b"sablewire")
 }
 
 fn read_hello(message: &[u8], noise: &mut HandshakeState) -> Result<Hello, TransportError> {
@@ -292,7 +295,7 @@ mod tests {
     /// The tags come from a separate implementation of the Noise specification, on OpenSSL's primitives.
     #[test]
     fn handshake_and_transport_messages_match_known_answers() {
-        let create_end = |key| create_builder().unwrap().fixed_ephemeral_key_for_testing_only(key);
+        let create_end = |key| create_builder(false).unwrap().fixed_ephemeral_key_for_testing_only(key);
         let mut initiator = create_end(&[1; 32]).build_initiator().unwrap();
         let mut responder = create_end(&[2; 32]).build_responder().unwrap();
         let get_tag = |message: &[u8]| u128::from_be_bytes(*message.last_chunk().unwrap());
@@ -332,9 +335,40 @@ mod tests {
         assert!(client.is_ok() && server.is_ok());
     }
 
+    /// Under AES-GCM, the XOR of three frames with one nonce is the valid frame of the XOR of their plaintexts.
+    #[tokio::test]
+    async fn frames_with_a_repeated_nonce_allow_no_forgery_towards_the_ledger() {
+        let [ledger_keys, node_keys] =
+            [1, 2].map(|seed| Arc::new(sablewire_proto::crypto::Keys::from_seed(&[seed; 32])));
+        let client = Transport::new(node_keys.clone(), ledger_keys.node_id(), 100);
+        for (server_keys, expected) in [(ledger_keys, None), (node_keys, Some(vec![7; 32]))] {
+            let server = Transport::new(server_keys.clone(), client.network_id, 100);
+            let listener = crate::bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+            let (client_end, server_end) =
+                tokio::join!(client.connect(listener.local_addr().unwrap(), server_keys.node_id()), async {
+                    server.accept(listener.accept().await.unwrap().0).await
+                });
+            let [(encoder, _), _] = client_end.unwrap().writer.take_side_streams(100).unwrap();
+            let [(server_encoder, _), _] = server_end.unwrap().writer.take_side_streams(100).unwrap();
+            let frames = [1, 2, 4].map(|byte| {
+                let mut restored_encoder = crate::MessageEncoder::new(Arc::clone(&encoder.cipher), 1);
+                restored_encoder.enqueue(&[byte; 32]);
+                restored_encoder.encrypt_queue().unwrap()
+            });
+            let decode_frame = |frame: &[u8]| {
+                let mut decoder = crate::MessageDecoder::new(Arc::clone(&server_encoder.cipher), 1, 100);
+                decoder.push_ciphertext(frame).ok().map(|()| decoder.pop_message().unwrap().unwrap().to_vec())
+            };
+            let forgery = Vec::from_iter(
+                (0..frames[0].len()).map(|index| frames.iter().fold(0, |sum, frame| sum ^ frame[index])),
+            );
+            assert_eq!([decode_frame(&frames[0]), decode_frame(&forgery)], [Some(vec![1; 32]), expected]);
+        }
+    }
+
     #[test]
     fn ephemeral_key_of_low_order_fails_the_handshake() {
-        let mut responder = create_builder().unwrap().build_responder().unwrap();
+        let mut responder = create_builder(false).unwrap().build_responder().unwrap();
         responder.read_message(&[0; 32], &mut []).unwrap();
         assert_eq!(responder.write_message(&[], &mut [0; 64]), Err(snow::Error::Dh));
     }

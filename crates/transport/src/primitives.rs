@@ -13,7 +13,13 @@ use crate::TAG_BYTES;
 
 const KEY_BYTES: usize = 32;
 
-pub(crate) struct AwsLcResolver;
+const SIV_KEY_LABEL: &[u8] = b"sablewire aes-gcm-siv";
+
+pub(crate) struct AwsLcResolver {
+    /// Selects AES-GCM-SIV for the nonces from 1 on. Nonce 0 covers the handshake and the identities, which never differ
+    /// under one key, and so stays readable for an end that has reached the wrong kind of server.
+    pub resists_nonce_reuse: bool,
+}
 
 impl CryptoResolver for AwsLcResolver {
     fn resolve_rng(&self) -> Option<Box<dyn Random>> {
@@ -29,7 +35,8 @@ impl CryptoResolver for AwsLcResolver {
     }
 
     fn resolve_cipher(&self, choice: &CipherChoice) -> Option<Box<dyn Cipher>> {
-        matches!(choice, CipherChoice::AESGCM).then(|| Box::<AesGcm>::default() as _)
+        matches!(choice, CipherChoice::AESGCM)
+            .then(|| Box::new(AesGcm { resists_nonce_reuse: self.resists_nonce_reuse, ..AesGcm::default() }) as _)
     }
 }
 
@@ -129,11 +136,23 @@ impl Hash for Sha256 {
 }
 
 #[derive(Default)]
-struct AesGcm(Option<aead::LessSafeKey>);
+struct AesGcm {
+    resists_nonce_reuse: bool,
+    key: Option<aead::LessSafeKey>,
+    siv_key: Option<aead::LessSafeKey>,
+}
+
+fn create_key(algorithm: &'static aead::Algorithm, key: &[u8]) -> aead::LessSafeKey {
+    aead::LessSafeKey::new(aead::UnboundKey::new(algorithm, key).expect("any 32 bytes are an AES-256 key"))
+}
 
 impl AesGcm {
-    fn key(&self) -> &aead::LessSafeKey {
-        self.0.as_ref().expect("snow sets the key before it uses a cipher")
+    fn select_key(&self, nonce: u64) -> &aead::LessSafeKey {
+        self.siv_key
+            .as_ref()
+            .filter(|_| nonce > 0)
+            .or(self.key.as_ref())
+            .expect("snow sets the key before it uses a cipher")
     }
 }
 
@@ -150,15 +169,17 @@ impl Cipher for AesGcm {
     }
 
     fn set(&mut self, key: &[u8; KEY_BYTES]) {
-        let key = aead::UnboundKey::new(&aead::AES_256_GCM, key).expect("any 32 bytes are an AES-256 key");
-        self.0 = Some(aead::LessSafeKey::new(key));
+        self.key = Some(create_key(&aead::AES_256_GCM, key));
+        self.siv_key = self.resists_nonce_reuse.then(|| {
+            create_key(&aead::AES_256_GCM_SIV, digest::digest(&digest::SHA256, &[SIV_KEY_LABEL, key].concat()).as_ref())
+        });
     }
 
     fn encrypt(&self, nonce: u64, associated_data: &[u8], plaintext: &[u8], output: &mut [u8]) -> usize {
         let (body, remainder) = output.split_at_mut(plaintext.len());
         body.copy_from_slice(plaintext);
         let tag = self
-            .key()
+            .select_key(nonce)
             .seal_in_place_separate_tag(encode_nonce(nonce), aead::Aad::from(associated_data), body)
             .expect("a Noise frame is within the AES-GCM length limit");
         remainder[..TAG_BYTES].copy_from_slice(tag.as_ref());
@@ -174,7 +195,7 @@ impl Cipher for AesGcm {
     ) -> Result<usize, Error> {
         let (body, tag) = ciphertext.split_last_chunk::<TAG_BYTES>().ok_or(Error::Decrypt)?;
         let output = output.get_mut(..body.len()).ok_or(Error::Decrypt)?;
-        self.key()
+        self.select_key(nonce)
             .open_separate_gather(encode_nonce(nonce), aead::Aad::from(associated_data), body, tag, output)
             .map_err(|_| Error::Decrypt)?;
         Ok(body.len())
