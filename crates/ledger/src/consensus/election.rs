@@ -34,17 +34,36 @@ pub(crate) struct ElectionTimer {
     replica_index: u64,
     timeout: Duration,
     store: LogStore,
-    /// When this replica last was the leader, heard from one, or granted a vote.
-    last_contact: Mutex<Instant>,
+    /// Since this replica last was the leader, heard from one, or granted a vote.
+    silence: Mutex<Silence>,
+}
+
+/// The time without a leader in which this replica could have heard one. A sync or a lack of CPU time stalls Raft's thread,
+/// often on several replicas at once, and the leader's messages then wait in the sockets.
+struct Silence {
+    duration: Duration,
+    updated_at: Instant,
+}
+
+impl Silence {
+    fn new(now: Instant) -> Self {
+        Self { duration: Duration::ZERO, updated_at: now }
+    }
+
+    /// A longer time than `max_step` since the last call counts as `max_step`.
+    fn advance_time(&mut self, now: Instant, max_step: Duration) -> Duration {
+        self.duration += now.duration_since(std::mem::replace(&mut self.updated_at, now)).min(max_step);
+        self.duration
+    }
 }
 
 impl ElectionTimer {
     pub fn new(replica_index: u64, timeout: Duration, store: LogStore) -> Arc<Self> {
-        Arc::new(Self { replica_index, timeout, store, last_contact: Mutex::new(Instant::now()) })
+        Arc::new(Self { replica_index, timeout, store, silence: Mutex::new(Silence::new(Instant::now())) })
     }
 
     pub(super) fn record_contact(&self) {
-        *self.last_contact.lock().unwrap() = Instant::now();
+        *self.silence.lock().unwrap() = Silence::new(Instant::now());
     }
 
     /// Answers a pre-vote, which changes no state. A replica that returns from an outage thus cannot depose a leader.
@@ -53,7 +72,9 @@ impl ElectionTimer {
     }
 
     fn has_expired(&self) -> bool {
-        self.last_contact.lock().unwrap().elapsed() > self.timeout
+        // `run` calls this once in each interval.
+        let max_step = 2 * self.timeout / HEARTBEATS_PER_TIMEOUT;
+        self.silence.lock().unwrap().advance_time(Instant::now(), max_step) > self.timeout
     }
 
     fn get_candidacy(&self) -> Candidacy {
@@ -132,5 +153,19 @@ impl ElectionTimer {
             sleep(self.timeout / HEARTBEATS_PER_TIMEOUT).await;
         }
         false
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stall_of_the_replica_itself_counts_as_one_step_of_silence() {
+        let (start_time, max_step) = (Instant::now(), Duration::from_millis(100));
+        let mut silence = Silence::new(start_time);
+        let durations_ms = [50, 5050, 5100, 5200]
+            .map(|time_ms| silence.advance_time(start_time + Duration::from_millis(time_ms), max_step).as_millis());
+        assert_eq!(durations_ms, [50, 150, 200, 300]);
     }
 }
