@@ -113,6 +113,7 @@ impl Daemon {
         let resume_time = ResumeTime::default();
         let pacer = Pacer::new(Duration::from_millis(config.batch_interval_ms.into()), resume_time.clone());
         let driver_runtime = runtime::Builder::new_current_thread()
+            .thread_keep_alive(Duration::from_secs(1))
             .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
             .enable_all()
             .event_interval(TASK_POLLS_PER_EVENT_POLL)
@@ -139,6 +140,7 @@ impl Daemon {
         wait_for_host()?;
         reloader.effective.apply_inherited_settings(matches!(disk_claim, DiskClaim::Takeover(_)))?;
         let config = reloader.effective.config.clone();
+        crate::log_queue::set_data_directory(&config.data_directory);
         let mut instance_lock = acquire_instance_lock(&config.data_directory);
         let ended_instance_id = instance_lock.as_ref().and_then(InstanceLock::get_ended_instance_id).map(InstanceId);
         let environment =

@@ -1,14 +1,19 @@
 //! Writes log lines to stderr on a thread of their own, so that a full pipe or a stalled disk blocks no other thread.
 //!
-//! The thread exists only while there are lines. journal/blocked-requests.md has the alternatives.
+//! The thread exists only while there are lines. A thread that waits for the same disk in any case writes its lines itself, so
+//! a small node that logs to a file needs no second thread. journal/blocked-requests.md has the alternatives.
 
 use std::{
+    cell::Cell,
     io::{self, Write},
     mem,
+    path::Path,
     sync::{Condvar, Mutex},
     thread,
     time::Duration,
 };
+
+use rustix::fs::{FileType, fstat, stat};
 
 use crate::limits::{LOG_FLUSH_TIMEOUT, MAX_QUEUED_LOG_BYTES};
 
@@ -17,6 +22,12 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 static QUEUE: Mutex<Queue> =
     Mutex::new(Queue { lines: Vec::new(), byte_count: 0, dropped_count: 0, has_thread: false });
 static QUEUE_CHANGED: Condvar = Condvar::new();
+
+thread_local! {
+    /// Stderr is a file on the device of this thread's data directory.
+    static SHARES_DISK: Cell<bool> = const { Cell::new(false) };
+    static DELEGATES_DISK_WRITES: Cell<bool> = const { Cell::new(false) };
+}
 
 struct Queue {
     lines: Vec<Vec<u8>>,
@@ -32,6 +43,11 @@ pub struct LogWriter;
 impl Write for LogWriter {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
         let mut queue = QUEUE.lock().unwrap();
+        if queue.byte_count == 0 && SHARES_DISK.get() && !DELEGATES_DISK_WRITES.get() {
+            drop(queue);
+            _ = io::stderr().write_all(line);
+            return Ok(line.len());
+        }
         if queue.byte_count >= MAX_QUEUED_LOG_BYTES {
             queue.dropped_count += 1;
         } else {
@@ -47,6 +63,18 @@ impl Write for LogWriter {
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
+}
+
+/// Declares that the calling thread blocks on writes to `data_directory`, which need not exist yet.
+pub fn set_data_directory(data_directory: &Path) {
+    let directory_device = data_directory.ancestors().find_map(|path| stat(path).ok()).map(|status| status.st_dev);
+    let log_file = fstat(io::stderr()).ok().filter(|status| FileType::from_raw_mode(status.st_mode).is_file());
+    SHARES_DISK.set(log_file.is_some_and(|status| Some(status.st_dev) == directory_device));
+}
+
+/// Declares whether other threads make the calling thread's writes to its data directory.
+pub fn set_disk_delegation(is_delegated: bool) {
+    DELEGATES_DISK_WRITES.set(is_delegated);
 }
 
 fn write_lines() {

@@ -41,6 +41,7 @@ impl FileStorage {
     pub fn open(directory: &Path, sync_mode: SyncMode) -> Result<Self, StoreError> {
         let wrap_error = |error| StoreError::Open { path: directory.to_owned(), error };
         let directory = std::path::absolute(directory).map_err(wrap_error)?;
+        let is_directory_new = !directory.is_dir();
         files::create_private_directory(&directory).map_err(wrap_error)?;
         let directory_lock = match LockedFile::try_new(File::open(&directory).map_err(wrap_error)?) {
             Ok(lock) => lock,
@@ -63,7 +64,7 @@ impl FileStorage {
         if !even_path.exists() {
             // Whoever created `directory` may not have synced its entry. A parent cannot be synced if it is
             // unreadable, or on a read-only file system such as SquashFS.
-            match files::sync_parent_directory(&directory) {
+            match if is_directory_new { Ok(()) } else { files::sync_parent_directory(&directory) } {
                 Err(error) if matches!(error.kind(), PermissionDenied | InvalidInput | ReadOnlyFilesystem) => {}
                 result => result.map_err(wrap_error)?,
             }
@@ -82,7 +83,8 @@ impl FileStorage {
             }
         }
         // The previous process may have been killed between a write and its sync.
-        Ok(Self { directory, directory_lock, files, direct_alignment, needs_sync: [true; 2] })
+        let needs_sync = files.each_ref().map(|file| !file.metadata().is_ok_and(|metadata| metadata.len() == 0));
+        Ok(Self { directory, directory_lock, files, direct_alignment, needs_sync })
     }
 
     pub(crate) fn duplicate_file(&self, segment: Segment) -> io::Result<File> {

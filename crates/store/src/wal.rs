@@ -229,7 +229,9 @@ impl<S: Storage> Wal<S> {
         // recognizes an interrupted initialization by the file's length.
         if self.next_offset + frame_length > *segment_length && self.next_id.index != SNAPSHOT_INDEX {
             let growth_bytes = (*segment_length / 4).min(MAX_GROWTH_BYTES).max(self.options.min_growth_bytes);
-            let growth_bytes = growth_bytes + self.options.min_log_bytes.saturating_sub(self.next_offset);
+            // A new file reaches `min_log_bytes` in steps, so that an idle writer never pays for all of it.
+            let missing_bytes = self.options.min_log_bytes.saturating_sub(self.next_offset);
+            let growth_bytes = growth_bytes + missing_bytes.min(4 * self.next_offset);
             write_length += growth_bytes.next_multiple_of(alignment);
         }
         *segment_length = (*segment_length).max(self.next_offset + write_length);

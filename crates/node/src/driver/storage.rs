@@ -105,6 +105,7 @@ impl Storage {
     /// Starts the two threads, or waits for their jobs and ends them.
     pub fn set_threads(&mut self, has_threads: bool) -> anyhow::Result<()> {
         self.waker = has_threads.then(Arc::default);
+        crate::log_queue::set_disk_delegation(has_threads);
         self.wal.set_thread("wal", self.waker.clone())?;
         self.history.set_thread("history", self.waker.clone())
     }

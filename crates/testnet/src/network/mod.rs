@@ -42,6 +42,9 @@ pub const RESPONSE_TIMEOUT: Duration = Duration::from_secs(180);
 /// The longest time for all channels to become usable.
 pub const READINESS_TIMEOUT: Duration = Duration::from_secs(90);
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A first start syncs about 20 times. Behind the syncs of thousands of nodes, a ledger replica would lose its quorum.
+const MAX_STARTING_NODE_COUNT: usize = 256;
+const START_TIMEOUT: Duration = Duration::from_secs(10);
 const POLLS_PER_WAIT: u32 = 20;
 const MAX_CONCURRENT_QUERY_COUNT: usize = 64;
 
@@ -128,6 +131,13 @@ impl LocalNode {
         }
     }
 
+    /// Returns once the node has its ledger session, or after `START_TIMEOUT`.
+    async fn wait_for_start(self: Arc<Self>) {
+        sleep(READINESS_POLL_INTERVAL).await;
+        let _ = self.wait_until(|info| info.is_synced, READINESS_POLL_INTERVAL, Instant::now() + START_TIMEOUT).await;
+        self.client.close_idle_connections();
+    }
+
     /// Polls the API until it answers with a value for which `condition` holds.
     pub async fn wait_until(
         &self,
@@ -186,8 +196,16 @@ impl Network {
             process.start().await?;
         }
         self.ledger.get_status().await?;
+        let mut starting_nodes = JoinSet::new();
+        let needs_limit = self.list_local_nodes().count() > MAX_STARTING_NODE_COUNT;
         for node in self.list_local_nodes() {
+            if starting_nodes.len() == MAX_STARTING_NODE_COUNT {
+                starting_nodes.join_next().await;
+            }
             node.daemon.process.start().await?;
+            if needs_limit {
+                starting_nodes.spawn(Arc::clone(node).wait_for_start());
+            }
             progress.inc(1);
         }
         drop(progress);

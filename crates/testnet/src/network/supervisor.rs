@@ -137,6 +137,8 @@ impl Process {
             .with_context(|| format!("cannot open {}", self.log_path.display()))?;
         let mut command = Command::new(&*self.supervisor.executable);
         command.args(&self.arguments).env(SUPERVISOR_PID_VARIABLE, std::process::id().to_string());
+        // With `RUST_BACKTRACE` set, each refused dial would capture a backtrace.
+        command.env("RUST_LIB_BACKTRACE", "0");
         // A separate process group keeps a terminal's Ctrl-C from reaching the child before the launcher.
         command.process_group(0).stdin(Stdio::null()).stdout(log_file.try_clone()?).stderr(log_file);
         let (response, receiver) = oneshot::channel();
