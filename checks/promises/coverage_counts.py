@@ -5,6 +5,7 @@ from collections import Counter
 from admission_checks import get_probes, get_victims
 from event_checks import find_required_events, split_at_gaps
 from faults import DISK_ACTIONS, PROCESS_ACTIONS
+from hostile_relay import HOSTILE_ACTIONS
 from record import Record
 from restore_checks import get_restored_views
 from topology import HOST_DAEMON
@@ -37,6 +38,9 @@ def count_events(record: Record) -> dict[str, int]:
         counts |= {f"trunks hit by {action}": actions.count(action) for action in DAMAGE_ACTIONS + DELAY_ACTIONS}
         intents = record.filter_by_interval("trunk_faults", record.intents)
         counts["payments settled in trunk_faults"] = sum(map(checkpoint.is_settled, intents))
+    if record.entries["header"][0].get("is_relay_hostile"):
+        steps = Counter((entry["action"], entry["is_from_node"]) for entry in record.entries["relay_tampering"])
+        counts |= {f"relay's {name} both ways": min(steps[name, True], steps[name, False]) for name in HOSTILE_ACTIONS}
     for name in ("repeated", "held", "near_expiry"):
         intents = [intent for intent in record.intents if intent["payment_class"] == name]
         counts[f"{name} payments settled"] = sum(map(checkpoint.is_settled, intents))

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import topology
+from hostile_relay import HostileRelay
 from links import Address, LinkTable
 from relay import Relay
 from topology import HOST_DAEMON, LEDGER, NODES, NODES_BY_HOST_DAEMON, STANDBY_HOST_DAEMON
@@ -102,7 +103,9 @@ class Network:
             for index in range(replica_count)
         ]
         if has_ledger_relay:
-            self.relays.append(self._start_relay(LEDGER_RELAY_LINK_PORT, LEDGER_RELAY_PORT, LEDGER))
+            addresses = self._get_address(LEDGER_RELAY_LINK_PORT), self._get_address(LEDGER_RELAY_PORT)
+            self.hostile_relay = HostileRelay(*addresses, LEDGER, self.links)  # It is honest until it is started.
+            self.relays.append(self.hostile_relay)
         for index in range(len(TRUNK_DAEMONS) if has_trunks else 0):
             relay_address = self._get_address(FIRST_TRUNK_RELAY_PORT + index)
             TrunkRelay(relay_address, self._get_address(FIRST_TRUNK_PORT + index), self.trunk_conditions)

@@ -33,15 +33,17 @@ class Relay:
             self._copy_bytes(client, server, connection)
             thread.join()
 
+    def _wait_for_link(self, connection: RelayedConnection) -> bool:
+        """Return False if a cut resets the connection."""
+        self.is_forwarding.wait()
+        while (cut_mode := self._links.get_cut_mode(connection)) == "stall":
+            time.sleep(STALL_POLL_SECONDS)
+        return cut_mode != "reset"
+
     def _copy_bytes(self, source: socket.socket, destination: socket.socket, connection: RelayedConnection) -> None:
         with contextlib.suppress(OSError):
             destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            while data := source.recv(65536):
-                self.is_forwarding.wait()
-                while (cut_mode := self._links.get_cut_mode(connection)) == "stall":
-                    time.sleep(STALL_POLL_SECONDS)
-                if cut_mode == "reset":
-                    break
+            while (data := source.recv(65536)) and self._wait_for_link(connection):
                 destination.sendall(data)
         with contextlib.suppress(OSError):
             destination.shutdown(socket.SHUT_RDWR)

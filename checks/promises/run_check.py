@@ -58,6 +58,7 @@ def main() -> int:
     parser.add_argument("--host-daemon", action="store_true", help="run the nodes under a host daemon")
     parser.add_argument("--trunks", action="store_true", help="as --host-daemon, with three daemons and their trunks")
     parser.add_argument("--relay", action="store_true", help="reach the ledger through a relay that fails repeatedly")
+    parser.add_argument("--hostile-relay", action="store_true", help="as --relay, which also tampers with the bytes")
     arguments = parser.parse_args()
     arguments.host_daemon |= arguments.trunks
     if not 0 < arguments.duration <= 3600:
@@ -84,7 +85,8 @@ def main() -> int:
             has_peer_relays=scenario.has_peer_relays,
             has_host_daemon=arguments.host_daemon,
             has_trunks=arguments.trunks,
-            has_ledger_relay=arguments.relay,
+            has_ledger_relay=arguments.relay or arguments.hostile_relay,
+            is_relay_hostile=arguments.hostile_relay,
             node_settings=scenario.node_settings,
         )
         exit_status |= SUITES[name].check_record(Record(record_file))

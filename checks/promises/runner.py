@@ -77,6 +77,7 @@ def record_run(
     has_host_daemon: bool = False,
     has_trunks: bool = False,
     has_ledger_relay: bool = False,
+    is_relay_hostile: bool = False,
     node_settings: dict[str, object] | None = None,
 ) -> Path:
     """Run `run_phases` on a new network in `output_directory / scenario`, and return the path of the record."""
@@ -93,9 +94,13 @@ def record_run(
     record_file = directory / "record.jsonl"
     with record_file.open("w") as file:
         recorder = Recorder(file)
-        recorder.write_entry("header", scenario=scenario, seed=seed, policy=policy, node_ids=network.node_ids)
+        header = {"scenario": scenario, "seed": seed, "policy": policy, "is_relay_hostile": is_relay_hostile}
+        recorder.write_entry("header", **header, node_ids=network.node_ids)
         client = Client(network, recorder)
         if has_ledger_relay:
             client.samplers.append(threading.Thread(target=run_ledger_relay, args=(client, seed)))
+        if is_relay_hostile:
+            arguments = (f"hostile relay {seed}", client.is_stopping, recorder.write_entry)
+            client.samplers.append(threading.Thread(target=network.hostile_relay.tamper_until_stopped, args=arguments))
         run_with_samplers(client, run_phases)
     return record_file
