@@ -1,0 +1,75 @@
+//! The open bugs of claim deadlines. Each test passes its control, and then fails with its id.
+
+use sablewire_api::{HoldAction::Settle, InvoiceRequest, PaymentStatus};
+use sablewire_proto::{Msat, wire::PeerMessage};
+use sablewire_scenario::{FaultAction::Pause, NodeIndex};
+use sablewire_sim::Payload;
+
+use crate::{
+    deadlines::{pay_with_timeout, wait_for_result},
+    payment_flow::{assert_all_settle, replace_link, start_default_network, start_payment},
+    support::*,
+};
+
+#[test]
+#[should_panic(expected = "K348:")]
+fn held_payment_fails_no_other_payment_of_its_peer() {
+    let pay_beside_hold = |timeout_seconds| {
+        let mut world = start_default_network(&[[A, B]]);
+        let request = InvoiceRequest { amount_msat: Msat(DEPOSIT.0 / 2), ..build_request(Settle, 60_000) };
+        let held_invoice = create_invoice(&mut world, B, request);
+        pay_with_timeout(&mut world, A, &held_invoice, None);
+        world.run_for(1000);
+        let invoice = create_invoice(&mut world, B, build_request(Settle, 0));
+        pay_with_timeout(&mut world, A, &invoice, timeout_seconds);
+        wait_for_result(&mut world).failure_reason
+    };
+    assert_eq!(pay_beside_hold(None), None);
+    assert_ne!(pay_beside_hold(Some(20)).as_deref(), Some("deadline_refused"), "K348: the payment has failed");
+}
+
+#[test]
+#[should_panic(expected = "K349:")]
+fn false_queue_does_not_prolong_a_payment_through_a_silent_forwarder() {
+    let measure_latency_ms = |reported_delay_ms| {
+        let mut world = start_default_network(&[[A, B], [B, C], [B, D], [D, E], [B, 5], [5, 6], [6, E]]);
+        world.set_interceptor(move |_, envelope| {
+            if let (C, Payload::Peer(PeerMessage::Fulfill { timing: Some(timing), .. })) =
+                (envelope.source, &mut envelope.payload)
+            {
+                timing.queue.delay_ms = reported_delay_ms;
+            }
+            true
+        });
+        start_payment(&mut world, [A, C]);
+        assert_all_settle(&mut world, 1);
+        world.resolved_payments.clear();
+        world.inject_fault(D, Pause, 400_000);
+        start_payment(&mut world, [A, E]);
+        let view = wait_for_result(&mut world);
+        assert_eq!(view.status, PaymentStatus::Settled);
+        view.resolved_at_ms.unwrap().ms_since(view.created_at_ms)
+    };
+    assert!(measure_latency_ms(0) <= 10_000);
+    let latency_ms = measure_latency_ms(u16::MAX);
+    assert!(latency_ms <= 20_000, "K349: the payment took {latency_ms} ms");
+}
+
+#[test]
+#[should_panic(expected = "K350:")]
+fn slow_links_after_a_fast_first_hop_need_no_registration() {
+    const LINE: [[NodeIndex; 2]; 6] = [[A, B], [B, C], [C, D], [D, E], [E, 5], [5, 6]];
+    let count_registrations = |round_trip_ms| {
+        let mut world = start_network(&LINE, |config| {
+            (config.ledger.tick_ms, config.ledger.dispute_window_ticks) = (25, 4000);
+        });
+        // The sender takes every hop to be as fast as its own.
+        LINE[1..].iter().for_each(|nodes| replace_link(&mut world, *nodes, round_trip_ms, None));
+        start_payment(&mut world, [A, 6]);
+        assert_all_settle(&mut world, 1);
+        assert_promises(&mut world);
+        world.get_ledger_state().registrations().len()
+    };
+    assert_eq!(count_registrations(100), 0);
+    assert_eq!(count_registrations(500), 0, "K350: a lock is registered");
+}
