@@ -1,7 +1,9 @@
 //! A receiver whose payer withholds the settle registers early enough for its claim window and for a slow ledger.
 
+use std::{cell::Cell, rc::Rc};
+
 use sablewire_api::{HoldAction::Settle, InvoiceRequest, PaymentStatus};
-use sablewire_proto::{proof::HashLock, wire::PeerMessage};
+use sablewire_proto::{Msat, proof::HashLock, wire::PeerMessage};
 use sablewire_scenario::FaultAction::Pause;
 use sablewire_sim::{LEDGER, Payload, World};
 
@@ -74,4 +76,29 @@ fn one_delayed_heartbeat_causes_no_refusal_and_no_registration() {
     assert_eq!(world.resolved_payments[0].2.attempt_count, 1);
     assert_promises(&mut world);
     assert_eq!(world.get_ledger_state().registrations().len(), 0);
+}
+
+/// C's ledger connection stays open and delivers nothing. B takes every settle of A, passes none on, and removes the HTLCs.
+#[test]
+fn silent_ledger_connection_costs_a_receiver_at_most_its_exposure_limit() {
+    let mut world = start_default_network(&[[A, B], [B, C]]);
+    world.mark_cheater(B);
+    let revealed_amount = Rc::new(Cell::new(Msat::ZERO));
+    let counted_amount = revealed_amount.clone();
+    let amount_msat = Msat(DEPOSIT.0 / 50);
+    // B's switch is honest, so it is shown no fulfill.
+    capture_messages(&mut world, move |envelope| match (envelope.source, &envelope.payload) {
+        (C, Payload::Peer(PeerMessage::Fulfill { opening, .. })) => {
+            counted_amount.set(counted_amount.get() + opening.claim_deadline.map_or(Msat::ZERO, |_| amount_msat));
+            true
+        }
+        (C, Payload::Request(_)) => true,
+        _ => false,
+    });
+    for _ in 0..80 {
+        let invoice = create_invoice(&mut world, C, InvoiceRequest { amount_msat, ..InvoiceRequest::default() });
+        pay_with_timeout(&mut world, A, &invoice, Some(1));
+        world.run_for(250);
+    }
+    assert_eq!(revealed_amount.get(), Msat(2 * DEPOSIT.0 / 4));
 }

@@ -1,7 +1,7 @@
 //! The retries after a missed claim deadline fit a payment's limits on attempts, fees and time.
 
 use sablewire_api::{HoldAction::Settle, InvoiceRequest, PaymentOptions, PaymentStatus, PaymentView};
-use sablewire_proto::{Msat, wire::PeerMessage};
+use sablewire_proto::{Msat, Scid, wire::PeerMessage};
 use sablewire_scenario::{
     FaultAction::{Isolate, Kill, Pause},
     NodeIndex,
@@ -10,7 +10,7 @@ use sablewire_sim::{LEDGER, Payload};
 
 use crate::{
     deadlines::{pay_with_timeout, wait_for_result},
-    payment_flow::{start_default_network, start_payment},
+    payment_flow::{assert_all_settle, replace_link, start_default_network, start_payment},
     support::*,
 };
 
@@ -103,4 +103,44 @@ fn reported_queue_does_not_lift_the_timeout_of_other_payments() {
     pay_with_timeout(&mut world, A, &invoice, Some(5));
     let view = wait_for_result(&mut world);
     assert!(view.status == PaymentStatus::Failed && measure_latency_ms(&view) < 5000 + 8000, "{view:?}");
+}
+
+#[test]
+fn reported_queue_lengthens_other_deadlines_only_as_far_as_the_payment_has_waited() {
+    for (delay_ms, expected_ticks) in [(0, 8), (4000, 18)] {
+        let mut world = start_default_network(&[[A, B], [B, C], [B, D]]);
+        world.set_interceptor(|_, envelope| {
+            if let (B, Payload::Peer(PeerMessage::Fulfill { timing: Some(timing), .. })) =
+                (envelope.source, &mut envelope.payload)
+            {
+                timing.queue.delay_ms = u16::MAX;
+            }
+            true
+        });
+        start_payment(&mut world, [A, C]);
+        world.inject_fault(C, Pause, delay_ms);
+        assert_eq!(wait_for_result(&mut world).status, PaymentStatus::Settled);
+        start_payment(&mut world, [A, D]);
+        world.inject_fault(D, Pause, 60_000);
+        world.run_for(10);
+        let ticks = get_lock(&world, B, Scid(3)).deadline().ticks_since(world.get_ledger_state().tick());
+        assert!(ticks.abs_diff(expected_ticks) <= 1, "delay_ms {delay_ms}: {ticks} ticks");
+    }
+}
+
+#[test]
+fn payments_before_the_first_round_trip_of_a_long_route_need_no_registration() {
+    let line: Vec<_> = (0..6).map(|node| [node, node + 1]).collect();
+    let mut world =
+        start_network(&line, |config| (config.ledger.tick_ms, config.ledger.dispute_window_ticks) = (25, 4000));
+    line.iter().for_each(|nodes| replace_link(&mut world, *nodes, 500, None));
+    reconnect_hosts(&mut world, A, B);
+    world.run_for(10);
+    for _ in 0..40 {
+        start_payment(&mut world, [A, 6]);
+        world.run_for(50);
+    }
+    assert_all_settle(&mut world, 40);
+    assert_promises(&mut world);
+    assert_eq!(world.get_ledger_state().registrations().len(), 0);
 }

@@ -38,6 +38,8 @@ pub(crate) struct LedgerSession {
     transaction_fee: Msat,
     registration_fee: Msat,
     is_heartbeat_pending: bool,
+    /// A claim has had no effect since the last heartbeat.
+    may_be_silent: bool,
     /// Only the first of consecutive slow heartbeats is repeated, which spares an overloaded ledger.
     was_heartbeat_slow: bool,
     has_seen_clock_step: bool,
@@ -54,6 +56,7 @@ impl LedgerSession {
             transaction_fee: Msat::ZERO,
             registration_fee: Msat::ZERO,
             is_heartbeat_pending: false,
+            may_be_silent: false,
             was_heartbeat_slow: false,
             has_seen_clock_step: false,
             fresh_until: NodeTime(0),
@@ -87,6 +90,17 @@ impl LedgerSession {
 
     pub fn is_ready(&self) -> bool {
         self.ready_since().is_some()
+    }
+
+    /// A claim can be expected to arrive.
+    pub fn is_answering(&self) -> bool {
+        self.is_ready() && !self.may_be_silent
+    }
+
+    /// Reports that a claim has had no effect. The session is not answering until the next heartbeat.
+    pub fn suspect_silence(&mut self, context: &mut Context) {
+        self.may_be_silent = true;
+        self.request_heartbeat(context);
     }
 
     /// The channel states are at most half a dispute window old, so there is time to answer any close since then.
@@ -172,6 +186,7 @@ impl LedgerSession {
         (self.transaction_fee, self.registration_fee) = (heartbeat.transaction_fee, heartbeat.registration_fee);
         context.lease_end = requested_at.add_ms(heartbeat.lease_ms * USABLE_LEASE_PERCENT / 100);
         (self.account, self.fee_debt, self.is_heartbeat_pending) = (heartbeat.account, heartbeat.fee_debt, false);
+        self.may_be_silent = false;
         self.phase = Phase::Ready { since: self.ready_since().unwrap_or(now) };
 
         // The jitter spreads the heartbeats of nodes that started together.

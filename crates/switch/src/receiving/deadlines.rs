@@ -40,7 +40,7 @@ impl Switch {
             return Ok(());
         }
         if record.lock_terms.get_request().min_claim_window_ms.is_none()
-            || !self.ledger.is_ready()
+            || !self.ledger.is_answering()
             || self.exceeds_exposure_limit(scid, htlc.amount)
         {
             return Err(FailureCode::DeadlineRefused);
@@ -68,7 +68,7 @@ impl Switch {
     /// Checks that an opening of the invoice `index` for `lock`, which has a claim deadline, could still be registered.
     pub(super) fn check_claim_window(&self, index: u64, lock: HashLock) -> Result<(), CommandError> {
         // The estimate overtakes a paused ledger, so neither refusal is final.
-        if !self.ledger.is_ready() {
+        if !self.ledger.is_answering() {
             Err(CommandError::Unavailable("the ledger is unreachable".into()))
         } else if is_deadline_out_of_range(&self.context, lock, self.compute_claim_window_ms(index)) {
             Err(CommandError::Unavailable(format!("the claim deadline at tick {} is too soon", lock.deadline())))

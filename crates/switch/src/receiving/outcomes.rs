@@ -6,7 +6,7 @@ use sablewire_proto::{Msat, Scid};
 use super::InvoiceState;
 use crate::{
     Switch,
-    forwarding::{HtlcKey, IncomingHtlc},
+    forwarding::{HtlcKey, IncomingHtlc, IncomingState},
     policy::AdmissionEvent,
 };
 
@@ -26,6 +26,10 @@ pub(crate) fn handle_htlc_settle(switch: &mut Switch, index: u64, scid: Scid, am
 
 /// Reopens or cancels the invoice `index` if it had accepted the unpaid HTLC `key`, whose last record is `incoming`.
 pub(crate) fn handle_htlc_removal(switch: &mut Switch, index: u64, key: HtlcKey, incoming: &IncomingHtlc) {
+    // The claim has neither arrived nor been answered. The removal must not make room for more under the exposure limit.
+    if matches!(incoming.state, IncomingState::Fulfilled(opening) if opening.claim_deadline.is_some()) {
+        switch.ledger.suspect_silence(&mut switch.context);
+    }
     if switch.state.invoices.is_accepted_for(index, key) {
         let state = switch.select_state_after_failure(index, incoming);
         switch.state.invoices.set_state(&mut switch.context, index, state);

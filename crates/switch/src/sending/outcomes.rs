@@ -74,11 +74,11 @@ impl Switch {
         let Self { context, state, router, .. } = self;
         if let Some(active) = state.payments.get_active(index)
             && (active.invoice.hold_ms, active.lock_kind) == (0, LockKind::Attempt)
-            && let Some(queue) = state.circuits.get_outgoing(key).and_then(|outgoing| outgoing.queue)
+            && let Some(&OutgoingHtlc { queue: Some(queue), added_at, .. }) = state.circuits.get_outgoing(key)
         {
             let timing = AttemptTiming { first_hop_ms: state.links.get(key.scid).get_round_trip_ms(), queue };
             router.record_fulfill(Timestamp(context.now().0), index, timing);
-            state.payments.route_delays.record_queue(context.now(), key.scid, queue);
+            state.payments.route_delays.record_queue(context.now(), key.scid, added_at, queue);
         }
     }
 

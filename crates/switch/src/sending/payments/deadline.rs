@@ -18,7 +18,7 @@ use super::{
     route::PricedRoute,
 };
 use crate::{
-    channel::LinkTable,
+    channel::{Link, LinkTable},
     runtime::{Context, NodeTime},
 };
 
@@ -29,6 +29,10 @@ const ROUND_TRIPS_PER_HOP: u64 = 2;
 /// The add and the settle wait in the same queues, which may still be growing.
 const QUEUE_FACTOR: u64 = 4;
 const QUEUE_HALF_LIFE_MS: u64 = 4000;
+/// A receiver can hold a payment until its deadline, and report that as a queue. Its next one must not get a longer deadline again.
+const MAX_QUEUE_MS: u64 = 3000;
+/// Assumed until the first ping of a session is answered.
+const UNMEASURED_ROUND_TRIP_MS: u16 = 500;
 /// The wait for the only route is this, doubled for each attempt so far.
 const BASE_BACKOFF_MS: u64 = 500;
 /// Bounds the doublings of a deadline and of a backoff.
@@ -62,16 +66,18 @@ pub(crate) struct DeadlineHistory {
 pub(crate) struct RouteDelays(BTreeMap<Scid, (u64, NodeTime)>);
 
 impl RouteDelays {
-    pub fn record_queue(&mut self, now: NodeTime, scid: Scid, queue: RouteQueue) {
-        if u64::from(queue.delay_ms) > self.get_queue_ms(now, scid) {
-            self.0.insert(scid, (queue.delay_ms.into(), now));
+    /// Records the `queue` that the fulfill of an HTLC from `added_at` reports. It counts only as far as the HTLC has waited.
+    pub fn record_queue(&mut self, now: NodeTime, scid: Scid, added_at: NodeTime, queue: RouteQueue) {
+        let delay_ms = u64::from(queue.delay_ms).min(now.ms_since(added_at)).min(MAX_QUEUE_MS);
+        if delay_ms > self.get_queue_ms(now, scid) {
+            self.0.insert(scid, (delay_ms, now));
         }
     }
 
     /// Returns how long an add, its fulfill and its settle may take on `route`. Every hop is assumed to resemble the first.
     pub(super) fn estimate_duration_ms(&self, now: NodeTime, links: &LinkTable, route: &PricedRoute) -> u64 {
         let scid = route.hops[0].scid;
-        let round_trip_ms = links.find(scid).map_or(0, |link| link.get_round_trip_ms());
+        let round_trip_ms = links.find(scid).and_then(Link::find_round_trip_ms).unwrap_or(UNMEASURED_ROUND_TRIP_MS);
         ROUND_TRIPS_PER_HOP * route.hops.len() as u64 * u64::from(round_trip_ms)
             + QUEUE_FACTOR * self.get_queue_ms(now, scid)
     }

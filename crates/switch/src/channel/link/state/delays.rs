@@ -23,6 +23,11 @@ impl Link {
         self.delay.is_on_probation(now)
     }
 
+    /// Returns the least round trip of the current session.
+    pub fn find_round_trip_ms(&self) -> Option<u16> {
+        self.round_trip.has_sample().then(|| self.get_round_trip_ms())
+    }
+
     pub fn get_mean_delay_ms(&self) -> u64 {
         self.delay.get_mean_ms()
     }
