@@ -36,7 +36,9 @@ def check_capacity(record: Record) -> Iterator[str]:
     for sample in record.channel_samples:
         for channel in sample["response"]:
             amounts = [channel[name] for name in ("local_balance_msat", "remote_balance_msat", "in_flight_msat")]
-            if sum(amounts) != CAPACITY_MSAT or min(amounts) < 0 or channel["capacity_msat"] != CAPACITY_MSAT:
+            # `check_balances` compares the capacity of a spliced channel at each checkpoint.
+            capacity_msat = channel["capacity_msat"] if record.entries["splice"] else CAPACITY_MSAT
+            if sum(amounts) != capacity_msat or min(amounts) < 0 or channel["capacity_msat"] != capacity_msat:
                 yield f"{sample['node']} at {sample['time']:.3f} s: {amounts} do not sum to the capacity: {channel}"
 
 
@@ -48,12 +50,13 @@ def check_balances(record: Record) -> Iterator[str]:
             for hop, add_count in zip(hops, count_adds(checkpoint, intent, hops), strict=True):
                 settled_msat = hop.amount_msat if checkpoint.is_settled(intent) else 0
                 transferred_msat[hop.payer, hop.payee] += settled_msat + add_count * hop.upfront_msat
+        spliced_msat = record.sum_splices(checkpoint.time)
         for (node, peer), channel in checkpoint.channels.items():
             expected_msat = CAPACITY_MSAT // 2 + transferred_msat[peer, node] - transferred_msat[node, peer]
             yield from compare_values(
                 f"{checkpoint.name}: (local, remote) balance of {node} with {peer}",
                 (channel["local_balance_msat"], channel["remote_balance_msat"]),
-                (expected_msat, CAPACITY_MSAT - expected_msat),
+                (expected_msat + spliced_msat[node, peer], CAPACITY_MSAT - expected_msat + spliced_msat[peer, node]),
             )
 
 

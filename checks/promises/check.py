@@ -24,6 +24,7 @@ from ownership_checks import (
 )
 from record import Record
 from restore_checks import check_restores
+from splice_checks import check_splice_results, count_splice_events
 from standby_checks import check_known_outcomes, check_resumption, check_single_primary, count_standby_events
 from timeout_checks import check_acknowledged_payments, check_free_timeouts
 from verdicts import Check, CheckSuite
@@ -82,12 +83,17 @@ STANDBY_CHECKS: dict[str, Check] = {
     "resumption": check_resumption,
     "single_primary": check_single_primary,
 }
+SPLICE_CHECKS: dict[str, Check] = {
+    **{name: FAULT_CHECKS[name] for name in ("capacity", "balances", "atomicity", "force_close", "payouts")},
+    "splice_results": check_splice_results,
+}
 SUITES = {
     "faults": CheckSuite(FAULT_CHECKS, count_events),
     "outages": CheckSuite(OUTAGE_CHECKS, count_outage_events),
     "ownership": CheckSuite(OWNERSHIP_CHECKS, count_ownership_events),
     "availability": CheckSuite(AVAILABILITY_CHECKS, count_availability_events),
     "standby": CheckSuite(STANDBY_CHECKS, count_standby_events),
+    "splices": CheckSuite(SPLICE_CHECKS, count_splice_events),
 }
 
 

@@ -35,7 +35,7 @@ def check_payouts(record: Record) -> Iterator[str]:
         for channel in final_channels[node]:
             end = node, record.aliases[channel["peer"]]
             balance_msat = record.get_last_checkpoint().channels[end]["local_balance_msat"]
-            expected_msat += balance_msat
+            expected_msat += balance_msat - record.sum_splices()[end]
             actual = channel["state"], channel["local_balance_msat"]
             yield from compare_values(f"(state, payout) of {end}", actual, ("closed", balance_msat))
         yield from compare_values(f"ledger balance of {node}", account["balance_msat"], expected_msat)

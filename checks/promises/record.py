@@ -2,7 +2,7 @@
 
 import json
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -118,6 +118,14 @@ class Record:
 
     def get_last_checkpoint(self) -> Checkpoint:
         return next(reversed(self.checkpoints.values()))
+
+    def sum_splices(self, time: float = math.inf) -> Counter[tuple[str, str]]:
+        """Return the deposits less the withdrawals that were confirmed before `time`, by node and peer."""
+        sums_msat: Counter[tuple[str, str]] = Counter()
+        for splice in self.entries["splice"]:
+            if splice["time"] < time and splice["statuses"][0] == 200:
+                sums_msat[splice["node"], splice["peer"]] += splice["change_msat"]
+        return sums_msat
 
     def get_disk_fault_times(self, node: str, kind: str = "fault") -> list[float]:
         """Return the start times of the disk faults of `node`, or their end times if `kind` is `fault_end`."""

@@ -12,6 +12,7 @@ from ownership_phases import MAX_STALL_TICKS, OWNERSHIP_PHASES, run_ownership_ph
 from phases import run_phases
 from record import Record
 from runner import parse_binary, parse_output_directory, record_run
+from splice_phases import run_splice_phases
 from standby_phases import FAILURE_TIMEOUT_MS, STANDBY_PHASES, run_standby_phases
 from topology import DISPUTE_WINDOW_TICKS
 
@@ -42,6 +43,7 @@ SCENARIOS = {
         selectable_phases=tuple(STANDBY_PHASES),
         node_settings={"standby.failure_timeout_ms": FAILURE_TIMEOUT_MS},
     ),
+    "splices": Scenario(run_splice_phases, node_settings={"standby.failure_timeout_ms": FAILURE_TIMEOUT_MS}),
 }
 
 

@@ -312,6 +312,22 @@ def generate_standby_mutations(record: Record) -> Iterator[Mutation]:
     yield Mutation("coverage", "of the standby", record.entries["resumption"], "role", "primary")
 
 
+def generate_splice_mutations(record: Record) -> Iterator[Mutation]:
+    checkpoint = record.get_last_checkpoint()
+    applied, rejected = (
+        next(splice for splice in record.entries["splice"] if splice["statuses"][0] == status) for status in (200, 409)
+    )
+    payment = checkpoint.get_payment(next(intent for intent in record.intents if checkpoint.is_settled(intent)))
+    yield build_increment("capacity", "do not sum", checkpoint.channels["hub2", "hub3"], "capacity_msat")
+    yield build_increment("balances", f"balance of {applied['node']}", applied, "change_msat")
+    yield build_increment("payouts", f"ledger balance of {applied['node']}", applied, "change_msat")
+    yield Mutation("balances", f"balance of {rejected['node']}", [rejected], "statuses", [200, 200])
+    yield Mutation("splice_results", "statuses", [applied], "statuses", [200, 409])
+    yield Mutation("atomicity", "hash of the preimage", [payment], "preimage", "00" * 32)
+    yield Mutation("force_close", "the state of", [checkpoint.channels["hub2", "hub3"]], "state", "closed")
+    yield Mutation("coverage", "deposits", record.entries["splice"], "change_msat", -1)
+
+
 def is_mutation_detected(record: Record, mutation: Mutation, known_violations: set[str]) -> bool:
     for target in mutation.targets:
         patch.dict(target, {mutation.field_name: mutation.value}).start()
@@ -336,6 +352,7 @@ def main() -> int:
         "ownership": generate_ownership_mutations,
         "availability": generate_availability_mutations,
         "standby": generate_standby_mutations,
+        "splices": generate_splice_mutations,
     }[record.scenario]
     mutations = list(generate_mutations(record))
     assert {mutation.check_name for mutation in mutations} == set(checks), "every check needs a mutation"

@@ -206,10 +206,13 @@ pub struct LedgerRecord {
     pub accounts: Vec<AccountRecord>,
     /// The channels that are closing or closed.
     pub closes: Vec<ChannelRecord>,
+    /// The channels that have a splice.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub spliced_channels: Vec<ChannelRecord>,
 }
 
 impl LedgerRecord {
-    /// `channels` may include the open channels, which are dropped.
+    /// `channels` may include the open channels without a splice, which are dropped.
     pub fn new(
         tick: Tick,
         transaction_counts: TransactionCounts,
@@ -219,9 +222,13 @@ impl LedgerRecord {
     ) -> Self {
         let mut accounts: Vec<_> = accounts.into_iter().collect();
         accounts.sort_unstable_by_key(|account| account.node_id);
-        let channels = channels.into_iter().map(|channel| channel.borrow().clone());
-        let closes = channels.filter(|channel| channel.status != ChannelStatus::Open).collect();
-        Self { tick, transaction_counts, registration_count, accounts, closes }
+        let (mut closes, mut spliced_channels) = (Vec::new(), Vec::new());
+        for channel in channels {
+            let channel = channel.borrow();
+            closes.extend((channel.status != ChannelStatus::Open).then(|| channel.clone()));
+            spliced_channels.extend((!channel.splices.is_empty()).then(|| channel.clone()));
+        }
+        Self { tick, transaction_counts, registration_count, accounts, closes, spliced_channels }
     }
 
     pub fn find_account(&self, node_id: NodeId) -> Option<&AccountRecord> {

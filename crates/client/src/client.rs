@@ -94,6 +94,16 @@ impl Client {
         self.post(&format!("/v1/channels/{scid}/close"), &CloseChannelRequest { force: false, cancel: true }).await
     }
 
+    /// Returns once the ledger has applied the deposit.
+    pub async fn splice_in(&self, scid: Scid, request: &SpliceRequest) -> Result<ChannelView> {
+        self.send_post(&format!("/v1/channels/{scid}/splicein"), request, request.idempotency_key.is_some()).await
+    }
+
+    /// Returns once the ledger has applied the withdrawal.
+    pub async fn splice_out(&self, scid: Scid, request: &SpliceRequest) -> Result<ChannelView> {
+        self.send_post(&format!("/v1/channels/{scid}/spliceout"), request, request.idempotency_key.is_some()).await
+    }
+
     /// Returns once the ledger has confirmed the transfer.
     pub async fn transfer_funds(&self, transfer: &Transfer) -> Result<Transfer> {
         self.send_post("/v1/transfers", transfer, transfer.idempotency_key.is_some()).await

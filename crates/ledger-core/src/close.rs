@@ -134,7 +134,7 @@ impl LedgerState {
             self.payout_schedule.insert((resolution_tick.min(self.tick.saturating_add(PAYOUT_RECHECK_TICKS)), scid));
             return None;
         }
-        let payouts = compute_payouts(channel.deposits, submissions, |lock| self.is_registered_in_time(lock));
+        let payouts = compute_payouts(channel.compute_funding(), submissions, |lock| self.is_registered_in_time(lock));
         if rule_set != RuleSet::Format1 {
             let proofs = Side::BOTH
                 .map(|payer| select_paid_proof(submissions, payer, |lock| self.is_registered_in_time(lock)).1);

@@ -1,4 +1,4 @@
-//! Decodes the states and blocks of storage format 3. Format 4 only appends fields.
+//! Decodes the states and blocks of storage formats 3 and 4. Later formats only append fields.
 
 use std::io::{self, Read};
 
@@ -7,7 +7,7 @@ use borsh::BorshDeserialize;
 use crate::{Block, LedgerState};
 
 /// `standby_records`, which format 3 omits while it is empty, and the fields that follow it.
-const MAX_APPENDED_BYTES: usize = 3 * size_of::<u32>() + size_of::<sablewire_proto::Scid>();
+const MAX_APPENDED_BYTES: usize = 4 * size_of::<u32>() + size_of::<sablewire_proto::Scid>();
 
 pub fn decode_state(bytes: &[u8]) -> io::Result<LedgerState> {
     decode_with_empty_collections(bytes)

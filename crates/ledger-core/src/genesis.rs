@@ -54,6 +54,7 @@ impl LedgerState {
                 nodes: channel.nodes,
                 deposits: channel.deposits,
                 policies: channel.policies.map(Some),
+                splices: Default::default(),
                 status: ChannelStatus::Open,
             });
         }

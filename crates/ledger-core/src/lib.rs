@@ -20,6 +20,7 @@ mod payout;
 mod reconnections;
 mod service;
 mod signatures;
+mod splices;
 mod state;
 mod storage_fee;
 #[cfg(test)]

@@ -41,7 +41,7 @@ pub(crate) fn validate_channel(nodes: &[NodeId; 2], capacity: Msat) -> Result<()
     validate_amount("capacity", capacity)
 }
 
-fn validate_amount(field: &str, amount: Msat) -> Result<(), String> {
+pub(crate) fn validate_amount(field: &str, amount: Msat) -> Result<(), String> {
     if amount == Msat::ZERO || amount > MAX_AMOUNT {
         return Err(format!("{field} {amount} msat is outside the range 1 to {MAX_AMOUNT} msat"));
     }
@@ -100,7 +100,8 @@ impl LedgerState {
         let is_repeat = self.accounts.get(&transaction.author).is_some_and(|account| {
             account.recent_nonces.contains(&transaction.nonce)
                 || account.opened_channels.contains_key(&transaction.nonce)
-        }) || self.transfers.contains_key(&(transaction.author, transaction.nonce));
+        }) || self.transfers.contains_key(&(transaction.author, transaction.nonce))
+            || self.splices.contains_key(&(transaction.author, transaction.nonce));
         let fee = if is_repeat {
             None
         } else {
@@ -161,17 +162,15 @@ impl LedgerState {
                 Ok(Some(fee))
             }
             Operation::UpdatePolicy { scid, policy } => {
-                let (channel, side) = self.find_own_channel(author, *scid)?;
-                if channel.status != ChannelStatus::Open {
-                    return Err(format!("channel {scid} is not open"));
-                }
+                let (channel, side) = self.find_open_channel(author, *scid)?;
                 let is_free = channel.policies[side.index()].is_none_or(|published| published == *policy);
                 self.check_credit(author, if is_free { Msat::ZERO } else { base_fee })
             }
             // A channel closes once, so the fee of a close is exempt from the credit limit.
             Operation::CooperativeClose { agreement, .. } => {
                 let (channel, _) = self.find_own_channel(author, agreement.scid)?;
-                let ([first, second], capacity) = (agreement.payouts, channel.capacity());
+                let ([first, second], capacity) =
+                    (channel.splices.adjust_payouts(agreement.payouts), channel.capacity());
                 if first.checked_add(second) != Some(capacity) {
                     return Err(format!("payouts {first} and {second} msat do not sum to capacity {capacity} msat"));
                 }
@@ -249,6 +248,9 @@ impl LedgerState {
                 self.check_balance(author, "amount", *amount, base_fee)?;
                 Ok(Some(base_fee))
             }
+            Operation::Deposit { scid, amount } => self.check_deposit(author, *scid, *amount).map(Some),
+            Operation::Withdraw(consent) => self.check_withdrawal(author, &consent.body, tick).map(Some),
+            Operation::QueryReceipt => Ok(None),
             Operation::SetChannelRules(rules) => {
                 let peer_count = rules.allowed_peers.as_ref().map_or(0, Vec::len);
                 if peer_count > MAX_ALLOWED_PEER_COUNT {
@@ -300,7 +302,7 @@ impl LedgerState {
         Ok(())
     }
 
-    fn check_balance(&self, author: &NodeId, field: &str, amount: Msat, fee: Msat) -> Result<(), String> {
+    pub(crate) fn check_balance(&self, author: &NodeId, field: &str, amount: Msat, fee: Msat) -> Result<(), String> {
         let balance = self.get_account(*author).balance_msat;
         if balance < amount + fee {
             let fee_text = if fee == Msat::ZERO { String::new() } else { format!(" plus fee {fee} msat") };
@@ -352,6 +354,9 @@ impl LedgerState {
         }
         if let Some(&(payee, amount)) = self.transfers.get(&(transaction.author, transaction.nonce)) {
             return Receipt::Transferred { payee, amount };
+        }
+        if let Some(splice) = self.get_splice(transaction.author, transaction.nonce) {
+            return Receipt::Spliced(splice);
         }
         let account = self.accounts.get(&transaction.author);
         let scid = account.and_then(|account| account.opened_channels.get(&transaction.nonce));
@@ -405,6 +410,7 @@ impl LedgerState {
                     nodes: [author, peer],
                     deposits: [capacity - push, push],
                     policies: [Some(policy), None],
+                    splices: Default::default(),
                     status: ChannelStatus::Open,
                 };
                 self.transaction_counts.open_channel += 1;
@@ -423,9 +429,10 @@ impl LedgerState {
                 Some(scid)
             }
             Operation::CooperativeClose { agreement, .. } => {
-                let (_, side) = self.get_checked_channel(&author, agreement.scid);
+                let (channel, side) = self.get_checked_channel(&author, agreement.scid);
+                let payouts = channel.splices.adjust_payouts(agreement.payouts);
                 self.transaction_counts.cooperative_close += 1;
-                self.close_channel(agreement.scid, side, CloseReason::Cooperative, agreement.payouts, rule_set);
+                self.close_channel(agreement.scid, side, CloseReason::Cooperative, payouts, rule_set);
                 Some(agreement.scid)
             }
             Operation::ForceClose { scid, reason, evidence, recent_updates, circuit_tags, is_stale } => {
@@ -461,6 +468,15 @@ impl LedgerState {
                 self.transfer_funds(author, payee, amount);
                 None
             }
+            &Operation::Deposit { scid, amount } => {
+                self.apply_deposit(transaction, scid, amount);
+                Some(scid)
+            }
+            Operation::Withdraw(consent) => {
+                self.apply_withdrawal(transaction, &consent.body);
+                Some(consent.body.withdrawal.scid)
+            }
+            Operation::QueryReceipt => None,
             Operation::SetChannelRules(rules) => {
                 if self.get_channel_rules(&author) != *rules {
                     self.transaction_counts.set_channel_rules += 1;

@@ -48,19 +48,20 @@ pub(crate) fn select_paid_proof(
     (value, PaidProof { header: proof.header.body, htlcs: proof.htlcs.clone(), paid_ids })
 }
 
-/// Splits a channel's capacity according to the evidence that each side submitted.
+/// Splits a channel's capacity according to the evidence that each side submitted. `funding` is each side's deposits less
+/// its withdrawals.
 ///
 /// Each proof is valued separately, and a payee is owed the greater value. A proof can therefore only raise what its
 /// signer pays, and a release can only lower what its signer receives.
 pub fn compute_payouts(
-    deposits: [Msat; 2],
+    funding: [i128; 2],
     submissions: &[ChannelEvidence; 2],
     is_registered_in_time: impl Fn(&HashLock) -> bool,
 ) -> [Msat; 2] {
     let [owed_by_first, owed_by_second] =
         Side::BOTH.map(|payer| select_paid_proof(submissions, payer, &is_registered_in_time).0);
-    let capacity = deposits[0] + deposits[1];
-    let first_balance = i128::from(deposits[0].0) - owed_by_first + owed_by_second;
+    let capacity = Msat((funding[0] + funding[1]) as u64);
+    let first_balance = funding[0] - owed_by_first + owed_by_second;
     let first_payout = Msat(first_balance.clamp(0, capacity.0.into()) as u64);
     [first_payout, capacity - first_payout]
 }

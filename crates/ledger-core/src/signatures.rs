@@ -53,10 +53,15 @@ impl LedgerState {
             Operation::SettleLateInChannel { settle, .. } => settle.scid,
             Operation::CooperativeClose { agreement, .. } => agreement.scid,
             Operation::ForceClose { scid, .. } => *scid,
-            Operation::OpenChannel { .. } | Operation::Transfer { .. } | Operation::SettleLate(_) => {
+            Operation::Withdraw(consent) => consent.body.withdrawal.scid,
+            Operation::OpenChannel { .. }
+            | Operation::Deposit { .. }
+            | Operation::Transfer { .. }
+            | Operation::SettleLate(_) => {
                 return Ok(Some(Verification { channel: None }));
             }
             Operation::RegisterPreimages(_)
+            | Operation::QueryReceipt
             | Operation::AnnounceNode(_)
             | Operation::UpdatePolicy { .. }
             | Operation::SetChannelRules(_) => return Ok(None),
@@ -81,11 +86,17 @@ impl Verification {
             return Err(format!("invalid transaction signature for author {author}"));
         }
         let Some((nodes, author_side)) = &self.channel else { return Ok(()) };
-        if let Operation::SettleLateInChannel { settle, receipt, .. } = &signed.body.operation {
-            let payee = &nodes[author_side.opposite().index()];
-            if !receipt.is_signed_by(payee, keyring, network_id) {
-                return Err(format!("invalid carrier receipt of node {payee} for channel {}", settle.scid));
+        let peer = &nodes[author_side.opposite().index()];
+        match &signed.body.operation {
+            Operation::SettleLateInChannel { settle, receipt, .. }
+                if !receipt.is_signed_by(peer, keyring, network_id) =>
+            {
+                return Err(format!("invalid carrier receipt of node {peer} for channel {}", settle.scid));
             }
+            Operation::Withdraw(consent) if !consent.is_signed_by(peer, keyring, network_id) => {
+                return Err(format!("invalid consent of node {peer} for channel {}", consent.body.withdrawal.scid));
+            }
+            _ => {}
         }
         for (side, signer) in Side::BOTH.into_iter().zip(nodes) {
             match &signed.body.operation {

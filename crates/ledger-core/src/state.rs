@@ -1,6 +1,9 @@
 //! The replicated state and its queries.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    io,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_proto::{
@@ -12,6 +15,7 @@ use sablewire_proto::{
         Transaction, TransactionCounts, TransferTotals,
     },
     proof::{ChannelEvidence, HashLock, Signed},
+    splice::Splice,
 };
 
 use crate::{CheckpointHistory, grants::GrantTable};
@@ -120,6 +124,7 @@ pub struct LedgerState {
     pub(crate) registry: BTreeMap<LockHash, Registration>,
     pub(crate) graph_version: u64,
     pub(crate) graph_updates: VecDeque<GraphUpdate>,
+    #[borsh(serialize_with = "serialize_counts", deserialize_with = "deserialize_counts")]
     pub(crate) transaction_counts: TransactionCounts,
     /// Of each channel that a dispute has paid out, indexed by the payer's side.
     pub(crate) paid_proofs: BTreeMap<Scid, Box<[PaidProof; 2]>>,
@@ -148,6 +153,21 @@ pub struct LedgerState {
     pub(crate) token_generations: BTreeMap<NodeId, u32>,
     /// Each is retained as long as its node's grant.
     pub(crate) disk_tokens: BTreeMap<NodeId, DiskToken>,
+    /// By author and nonce.
+    pub(crate) splices: BTreeMap<(NodeId, u64), Splice>,
+}
+
+/// The stored counts end before `splice`, as in storage format 4. That count is the length of `LedgerState::splices`.
+const STORED_COUNT_BYTES: usize = 10 * size_of::<u64>();
+
+fn serialize_counts(counts: &TransactionCounts, writer: &mut impl io::Write) -> io::Result<()> {
+    writer.write_all(&sablewire_proto::encode(counts)[..STORED_COUNT_BYTES])
+}
+
+fn deserialize_counts(reader: &mut impl io::Read) -> io::Result<TransactionCounts> {
+    let mut bytes = [0; size_of::<TransactionCounts>()];
+    reader.read_exact(&mut bytes[..STORED_COUNT_BYTES])?;
+    borsh::from_slice(&bytes)
 }
 
 impl LedgerState {
@@ -172,7 +192,7 @@ impl LedgerState {
     }
 
     pub fn transaction_counts(&self) -> TransactionCounts {
-        self.transaction_counts
+        TransactionCounts { splice: self.splices.len() as u64, ..self.transaction_counts }
     }
 
     /// Returns an empty account for an unknown `node_id`.

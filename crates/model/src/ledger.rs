@@ -24,11 +24,11 @@ type ByEvidence<T> = [[T; RELEASES.len()]; PROOFS.len()];
 /// The payee's payout for each evidence of the payer and of the payee, without and with a timely registration.
 static PAYOUTS: LazyLock<ByEvidence<ByEvidence<[u64; 2]>>> = LazyLock::new(|| {
     // The deposit exceeds the amount, so that the capacity does not hide a double payment.
-    let deposits = [AMOUNT + AMOUNT, Msat::ZERO];
+    let funding = [2 * i128::from(AMOUNT.0), 0];
     tabulate_evidence(|payer_evidence| {
         tabulate_evidence(|payee_evidence| {
             let submissions = [payer_evidence, payee_evidence].map(convert_evidence);
-            [false, true].map(|is_registered| compute_payouts(deposits, &submissions, |_| is_registered)[PAYEE].0)
+            [false, true].map(|is_registered| compute_payouts(funding, &submissions, |_| is_registered)[PAYEE].0)
         })
     })
 });

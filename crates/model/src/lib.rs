@@ -1,4 +1,4 @@
-//! An exhaustive model check of payments, node ownership and carriers. docs/model-check.md states its scope and
+//! An exhaustive model check of payments, node ownership, carriers and splices. docs/model-check.md states its scope and
 //! results.
 //!
 //! Decisions about HTLCs come from the switch's own `resolve`, and payouts from the ledger's own `compute_payouts`.
@@ -21,6 +21,7 @@ mod properties;
 mod reservations;
 mod rules;
 mod situations;
+mod splices;
 mod standby;
 mod state;
 mod suites;

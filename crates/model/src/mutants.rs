@@ -25,6 +25,7 @@ pub fn list_mutants() -> Vec<Box<dyn Check>> {
     }
     checks.extend(crate::parallel_channels::list_mutants());
     checks.extend(crate::reservations::list_mutants());
+    checks.extend(crate::splices::list_mutants());
     checks.extend(crate::standby::list_mutants());
     checks
 }

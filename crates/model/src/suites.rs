@@ -89,6 +89,8 @@ pub fn list_quick_checks() -> Vec<Box<dyn Check>> {
         ),
         check_ownership(3, 1),
         crate::reservations::create_check(),
+        crate::splices::create_check(true, 1),
+        crate::splices::create_check(false, 1),
         Box::new(CarrierModel { is_payer_honest: true, removed_rule: None }),
         Box::new(CarrierModel { is_payer_honest: false, removed_rule: None }),
     ]
@@ -103,6 +105,8 @@ pub fn list_quick_checks() -> Vec<Box<dyn Check>> {
 pub fn list_full_checks() -> Vec<Box<dyn Check>> {
     let route = Configuration::new;
     vec![
+        crate::splices::create_check(true, 2),
+        crate::splices::create_check(false, 2),
         check_payments(
             route("ABC").with_crashes("ABC").with_closes(1),
             &[

@@ -10,6 +10,7 @@ use crate::{
     HtlcId, MAX_AMOUNT, MAX_PROOF_HTLC_COUNT, Msat, NodeId, Scid, Side,
     crypto::Keyring,
     proof::{ChannelEvidence, DirectionEvidence, Htlc, HtlcSetHasher, Proof, ProofHeader, Release, Signed},
+    splice::SpliceTotals,
     wire::{Add, ProofDelta, Removal, RemovalKind, Update},
 };
 
@@ -51,7 +52,11 @@ pub enum Ordering {
 pub struct Channel {
     pub scid: Scid,
     pub side: Side,
+    /// The initial balances.
     pub deposits: [Msat; 2],
+    /// A copy from the ledger's record, with which it is stored.
+    #[borsh(skip)]
+    pub splices: SpliceTotals,
     /// This end's proof and the peer's release.
     pub outgoing: DirectionEvidence,
     /// The peer's proof and this end's release.
@@ -69,6 +74,7 @@ impl Channel {
             scid,
             side,
             deposits,
+            splices: SpliceTotals::default(),
             outgoing: DirectionEvidence::initial(scid, side),
             incoming: DirectionEvidence::initial(scid, side.opposite()),
             unacknowledged: VecDeque::new(),
@@ -77,12 +83,24 @@ impl Channel {
     }
 
     pub fn capacity(&self) -> Msat {
-        self.deposits[0] + self.deposits[1]
+        self.splices.compute_capacity(self.deposits)
     }
 
     pub fn local_balance(&self) -> Msat {
-        compute_balance(self.deposits[self.side.index()], &self.incoming.proof, &self.outgoing.proof)
-            .expect("the outgoing proof exceeds the local balance")
+        let received = self.incoming.proof.header.body.transferred;
+        let balance = self.compute_balance(self.side, Totals::new(&self.outgoing.proof), received);
+        self.clamp_amount(balance, self.capacity())
+    }
+
+    /// The proofs of a stale disk can precede a withdrawal. Without a splice, an `amount` out of range shows damaged data.
+    fn clamp_amount(&self, amount: i128, limit: Msat) -> Msat {
+        let clamped = amount.clamp(0, limit.0.into());
+        assert!(
+            clamped == amount || !self.splices.is_empty(),
+            "the proofs exceed the balances of channel {}",
+            self.scid
+        );
+        Msat(clamped as u64)
     }
 
     /// The part of the local balance that can be sent without `transferred` overflowing when every HTLC settles.
@@ -96,21 +114,56 @@ impl Channel {
     }
 
     pub fn in_flight(&self) -> Msat {
-        sum_htlcs(&self.outgoing.proof) + sum_htlcs(&self.incoming.proof)
+        let amount = sum_htlcs(&self.outgoing.proof) + sum_htlcs(&self.incoming.proof);
+        self.clamp_amount(amount.0.into(), self.capacity() - self.local_balance())
     }
 
     /// Returns whether neither of the two proofs spends more than its payer's balance.
     pub fn is_funded(&self, outgoing: &Proof, incoming: &Proof) -> bool {
-        self.are_totals_funded(Totals::new(outgoing), Totals::new(incoming))
+        self.is_direction_funded(self.side, outgoing, incoming)
+            && self.is_direction_funded(self.side.opposite(), incoming, outgoing)
     }
 
-    fn are_totals_funded(&self, outgoing: Totals, incoming: Totals) -> bool {
-        outgoing.compute_balance(self.deposits[self.side.index()], incoming.transferred).is_some()
-            && incoming.compute_balance(self.deposits[self.side.opposite().index()], outgoing.transferred).is_some()
+    fn is_direction_funded(&self, payer: Side, sent: &Proof, received: &Proof) -> bool {
+        self.compute_balance(payer, Totals::new(sent), received.header.body.transferred) >= 0
     }
 
-    pub fn is_direction_funded(&self, payer: Side, sent: &Proof, received: &Proof) -> bool {
-        compute_balance(self.deposits[payer.index()], received, sent).is_some()
+    /// Returns whether `payer` has spent, in its proof `sent`, or has withdrawn funds that it received after `received`.
+    pub fn has_used_later_funds(&self, payer: Side, sent: &Proof, received: &Proof) -> bool {
+        let precedes_withdrawal =
+            |proof: &Proof, side: Side| proof.header.body.sequence < self.splices.sequences[side.index()];
+        precedes_withdrawal(received, payer.opposite())
+            || (!precedes_withdrawal(sent, payer) && !self.is_direction_funded(payer, sent, received))
+    }
+
+    /// Returns whether an unacknowledged update after `delivered` spends funds that this end has withdrawn, or the
+    /// `reserved` ones. Only a disk that lacks the withdrawal can hold one.
+    pub fn has_unfunded_update(&self, delivered: &Proof, received: &Proof, reserved: Msat) -> bool {
+        let (mut proof, sequence) = (delivered.clone(), delivered.header.body.sequence);
+        let mut updates = self.unacknowledged.iter().filter(|update| update.delta.header.body.sequence > sequence);
+        self.splices.withdrawn[self.side.index()].max(reserved) > Msat::ZERO
+            && sequence >= self.splices.sequences[self.side.index()]
+            && updates.any(|update| {
+                apply_delta(&mut proof, &update.delta);
+                self.compute_balance(self.side, Totals::new(&proof), received.header.body.transferred)
+                    < reserved.0.into()
+            })
+    }
+
+    /// Returns the payouts of a [`crate::proof::CloseAgreement`], for proofs without HTLCs.
+    pub fn compute_agreed_payouts(&self) -> [Msat; 2] {
+        let [sent, received] =
+            [&self.outgoing, &self.incoming].map(|direction| direction.proof.header.body.transferred.0);
+        Side::BOTH.map(|side| {
+            let gain = if side == self.side { received.wrapping_sub(sent) } else { sent.wrapping_sub(received) };
+            Msat(self.deposits[side.index()].0.wrapping_add(gain))
+        })
+    }
+
+    fn compute_balance(&self, payer: Side, sent: Totals, received: Msat) -> i128 {
+        self.splices.compute_funding(self.deposits)[payer.index()] + i128::from(received.0)
+            - i128::from(sent.transferred.0)
+            - sent.pending_msat as i128
     }
 
     /// Returns the next outgoing proof, without its signature.
@@ -124,7 +177,11 @@ impl Channel {
         let released = update.delta.removals.iter().filter(|removal| self.outgoing.release.body.contains(removal.id));
         self.removed_releases.extend(released.map(|removal| (removal.id, sequence)));
         apply_delta(&mut self.outgoing.proof, &update.delta);
-        assert!(self.is_funded(&self.outgoing.proof, &self.incoming.proof), "proof {sequence} exceeds the balance");
+        // The record that funds a replayed update can be outdated by a splice.
+        assert!(
+            !self.splices.is_empty() || self.is_direction_funded(self.side, &self.outgoing.proof, &self.incoming.proof),
+            "proof {sequence} exceeds the balance"
+        );
         self.unacknowledged.push_back(update);
     }
 
@@ -144,10 +201,8 @@ impl Channel {
         if next_header != *header {
             return Err(Violation::HeaderMismatch(header.sequence));
         }
-        if !self.are_totals_funded(
-            Totals::new(&self.outgoing.proof),
-            Totals { transferred: header.transferred, pending_msat },
-        ) {
+        let totals = Totals { transferred: header.transferred, pending_msat };
+        if self.compute_balance(self.side.opposite(), totals, self.outgoing.proof.header.body.transferred) < 0 {
             return Err(Violation::BalanceExceeded(header.sequence));
         }
         for removal in &update.delta.removals {
@@ -282,15 +337,6 @@ impl Totals {
         let pending_msat = proof.htlcs.iter().map(|htlc| u128::from(htlc.amount.0)).sum();
         Self { transferred: proof.header.body.transferred, pending_msat }
     }
-
-    fn compute_balance(self, deposit: Msat, received: Msat) -> Option<Msat> {
-        let credit = u128::from(deposit.0) + u128::from(received.0);
-        credit.checked_sub(u128::from(self.transferred.0) + self.pending_msat)?.try_into().ok().map(Msat)
-    }
-}
-
-fn compute_balance(deposit: Msat, received: &Proof, sent: &Proof) -> Option<Msat> {
-    Totals::new(sent).compute_balance(deposit, received.header.body.transferred)
 }
 
 /// Returns the header of the successor of `previous`, and the sum of that proof's HTLCs.

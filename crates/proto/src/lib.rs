@@ -12,6 +12,7 @@ pub mod onion;
 pub mod prepayment;
 pub mod proof;
 pub mod redaction;
+pub mod splice;
 mod types;
 pub mod wire;
 

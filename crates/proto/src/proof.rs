@@ -117,6 +117,7 @@ pub struct ExpiryStatement {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct CloseAgreement {
     pub scid: Scid,
+    /// The initial deposits plus the net transfers, modulo 2^64. The ledger adds the splices, even those after the agreement.
     pub payouts: [Msat; 2],
 }
 

@@ -14,6 +14,7 @@ use crate::{
         CarrierReceipt, ChannelEvidence, CloseAgreement, ExpiryStatement, Htlc, ProofHeader, Release, SettledHtlc,
         Signed,
     },
+    splice::{SpliceMessage, SpliceStatus},
 };
 
 /// The version of the peer and ledger protocols, which the handshake compares. They now grow by [`crate::extension`].
@@ -176,6 +177,7 @@ pub struct Reestablish {
     pub receiver_incarnation: u64,
     /// The latest of the receiver's [`PeerMessage::InvoiceTime`]s.
     pub max_invoice_time: Timestamp,
+    pub splices: SpliceStatus,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -265,6 +267,10 @@ pub enum PeerMessage {
         scid: Scid,
         htlcs: Vec<Htlc>,
     } = 20,
+    Splice {
+        scid: Scid,
+        message: Box<SpliceMessage>,
+    } = 40,
     /// Stands for an optional message of a later release, and has no effect.
     Unknown = 254,
 }
@@ -314,6 +320,7 @@ impl PeerMessage {
             Self::CarrierHeld(receipt) => receipt.body.scid,
             Self::RefundRequest(request) => request.scid,
             Self::QueryPayableHtlcs { scid } | Self::PayableHtlcs { scid, .. } => *scid,
+            Self::Splice { scid, .. } => *scid,
             Self::Superseded(_) | Self::Unknown => Scid::default(),
             Self::ExcessFailures { scid, .. } | Self::PlainLockOnions { scid, .. } => *scid,
             Self::QueryDetachmentTags { scid, .. } | Self::DetachmentTags { scid, .. } => *scid,

@@ -2,7 +2,10 @@
 
 use foldhash::{HashMap, HashSet};
 use sablewire_api::ChannelState;
-use sablewire_proto::{Msat, NodeId, ledger::ChannelStatus};
+use sablewire_proto::{
+    Msat, NodeId, Scid,
+    ledger::{ChannelRecord, ChannelStatus},
+};
 use sablewire_scenario::{INITIAL_ACCOUNT_BALANCE, NodeIndex};
 
 use super::{Context, Violations, widen};
@@ -40,14 +43,16 @@ fn check_completeness(context: &Context, violations: &mut Violations) {
 fn check_channels(context: &Context, violations: &mut Violations) {
     let statuses: HashMap<_, _> =
         context.records.ledger.closes.iter().map(|close| (close.scid, close.status)).collect();
+    let net_splices = index_net_splices(context);
     for (channel, side, end) in context.list_ends() {
         let (local, remote, in_flight) = (end.local_balance_msat, end.remote_balance_msat, end.in_flight_msat);
-        let capacity = channel.capacity_msat;
+        let capacity =
+            widen(channel.capacity_msat) + net_splices.get(&channel.scid).into_iter().flatten().sum::<i128>();
         let describe = |problem: String| format!("{}: {problem}", context.describe_end(end));
-        violations.require(end.capacity_msat == capacity, || {
+        violations.require(widen(end.capacity_msat) == capacity, || {
             describe(format!("capacity_msat is {}, expected {capacity}", end.capacity_msat))
         });
-        violations.require(widen(local) + widen(remote) + widen(in_flight) == widen(capacity), || {
+        violations.require(widen(local) + widen(remote) + widen(in_flight) == capacity, || {
             describe(format!("local {local} + remote {remote} + in flight {in_flight} is not the capacity {capacity}"))
         });
         if let Some(peer) = context.ends.get(&(channel.scid, channel.nodes[1 - side])) {
@@ -81,6 +86,11 @@ fn check_accounts(context: &Context, violations: &mut Violations) {
             }
         }
     }
+    for channel in &ledger.spliced_channels {
+        for (node_id, net_msat) in channel.nodes.into_iter().zip(compute_net_splices(channel)) {
+            *payouts_by_node.entry(node_id).or_default() -= net_msat;
+        }
+    }
     for record in &context.records.nodes {
         let payout_msat = payouts_by_node.get(&record.node_id).copied().unwrap_or(0);
         let expected_msat =
@@ -89,9 +99,19 @@ fn check_accounts(context: &Context, violations: &mut Violations) {
         let balance = ledger.find_account(record.node_id).map_or(Msat::ZERO, |account| account.balance_msat);
         violations.require(widen(balance) == expected_msat, || {
             let node = context.describe_node(record.node);
-            format!("{node}: the ledger account holds {balance} msat, expected {expected_msat} from payouts and fees")
+            format!("{node}: the ledger account holds {balance} msat, expected {expected_msat} from payouts, splices and fees")
         });
     }
+}
+
+/// Returns what each side has deposited since the channel opened, less what it has withdrawn.
+fn compute_net_splices(channel: &ChannelRecord) -> [i128; 2] {
+    [0, 1].map(|side| widen(channel.splices.deposited[side]) - widen(channel.splices.withdrawn[side]))
+}
+
+fn index_net_splices(context: &Context) -> HashMap<Scid, [i128; 2]> {
+    let channels = context.records.ledger.spliced_channels.iter();
+    channels.map(|channel| (channel.scid, compute_net_splices(channel))).collect()
 }
 
 fn get_net_late_settles(context: &Context, node_id: NodeId) -> i128 {
@@ -105,8 +125,11 @@ fn get_net_late_settles(context: &Context, node_id: NodeId) -> i128 {
 fn check_node_balances(context: &Context, violations: &mut Violations) -> usize {
     let node_count = context.scenario.topology.node_count();
     let (mut changes_msat, mut is_drained) = (vec![0; node_count], vec![true; node_count]);
+    let net_splices = index_net_splices(context);
     for (channel, side, end) in context.list_ends() {
-        changes_msat[end.node as usize] += widen(end.local_balance_msat) - widen(channel.compute_deposits()[side]);
+        let funding_msat =
+            widen(channel.compute_deposits()[side]) + net_splices.get(&channel.scid).map_or(0, |net| net[side]);
+        changes_msat[end.node as usize] += widen(end.local_balance_msat) - funding_msat;
         is_drained[end.node as usize] &= end.in_flight_msat == Msat::ZERO;
     }
     let mut exact_count = 0;

@@ -11,6 +11,7 @@ use sablewire_audit::*;
 use sablewire_proto::{
     Msat, NodeId, Scid, Side, Tick,
     ledger::{ChannelRecord, ChannelStatus, CloseReason},
+    splice::SpliceTotals,
 };
 use sablewire_scenario::{Assignment, Fault, FaultAction, FaultTarget, Outcome, Scenario};
 
@@ -67,6 +68,7 @@ fn force_close_first_channel(records: &mut RunRecords) {
         scid: Scid(1),
         nodes: [NodeId([0; 32]), NodeId([1; 32])],
         deposits: [Msat(100_000); 2],
+        splices: Default::default(),
         policies: [None; 2],
         status: ChannelStatus::Closed {
             initiator: Side::Second,
@@ -76,6 +78,28 @@ fn force_close_first_channel(records: &mut RunRecords) {
             has_submitted: [true; 2],
         },
     });
+}
+
+#[test]
+fn splice_must_change_the_capacity_the_balance_and_the_account() {
+    for omitted_change in [None, Some(0), Some(1), Some(2)] {
+        let audit = audit_edited_run(|_, records| {
+            let changes = [0, 1, 2].map(|index| if omitted_change == Some(index) { Msat::ZERO } else { Msat(700) });
+            records.channels[..2].iter_mut().for_each(|end| end.capacity_msat -= changes[0]);
+            records.channels[0].local_balance_msat -= changes[1];
+            records.channels[1].remote_balance_msat -= changes[1];
+            records.ledger.accounts[0].balance_msat += changes[2];
+            records.ledger.spliced_channels.push(ChannelRecord {
+                scid: Scid(1),
+                nodes: [NodeId([0; 32]), NodeId([1; 32])],
+                deposits: [Msat(100_000); 2],
+                splices: SpliceTotals { count: 1, withdrawn: [Msat(700), Msat::ZERO], ..SpliceTotals::default() },
+                policies: [None; 2],
+                status: ChannelStatus::Open,
+            });
+        });
+        assert_eq!(audit.promises[0].verdict == Verdict::Held, omitted_change.is_none(), "{audit}");
+    }
 }
 
 #[test]

@@ -121,7 +121,7 @@ impl Image {
                 image.convert_format(format_1::decode_state, format_1::decode_block)
             }
             2 => image.convert_format(format_2::decode_state, format_2::decode_block),
-            3 => image.convert_format(format_3::decode_state, format_3::decode_block),
+            3 | 4 => image.convert_format(format_3::decode_state, format_3::decode_block),
             _ => Ok(()),
         }
         .with_context(|| format!("cannot convert format {version}"))?;

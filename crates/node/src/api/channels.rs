@@ -1,12 +1,12 @@
 //! Handlers for peers, channels and their policies.
 
 use sablewire_api::*;
-use sablewire_proto::{NodeId, Scid, Side, ledger::Receipt};
+use sablewire_proto::{NodeId, Scid, ledger::Receipt};
 use sablewire_switch::{Switch, validate_policy};
 
 use super::{Api, ApiResult, ledger::choose_nonce, request::reject_argument};
 
-fn get_channel(switch: &Switch, scid: Scid) -> ApiResult<ChannelView> {
+pub(super) fn get_channel(switch: &Switch, scid: Scid) -> ApiResult<ChannelView> {
     let create_error = || ApiError::new(ErrorCode::NotFound, format!("this node has no channel with scid {scid}"));
     switch.find_channel(scid).ok_or_else(create_error)
 }
@@ -14,8 +14,8 @@ fn get_channel(switch: &Switch, scid: Scid) -> ApiResult<ChannelView> {
 /// Fails if an earlier request with the same key and other arguments opened `scid`.
 fn get_opened_channel(switch: &Switch, scid: Scid, request: &OpenChannelRequest) -> ApiResult<ChannelView> {
     let channel = get_channel(switch, scid)?;
-    let ChannelView { peer, capacity_msat, .. } = channel;
-    let push_msat = switch.find_channel_state(scid).expect("get_channel found it").deposits[Side::Second.index()];
+    let [own_deposit, push_msat] = switch.find_channel_state(scid).expect("get_channel found it").deposits;
+    let (peer, capacity_msat) = (channel.peer, own_deposit + push_msat);
     if (peer, capacity_msat, push_msat) != (request.peer, request.capacity_msat, request.push_msat) {
         let message = format!(
             "idempotency_key opened channel {scid}: peer {peer}, capacity_msat {capacity_msat}, push_msat {push_msat}"

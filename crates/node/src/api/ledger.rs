@@ -33,8 +33,9 @@ impl Api {
                 Arc::clone(&self.transaction_permits).acquire_owned().await.expect("the semaphore is never closed")
             }
             Err(_) => {
-                let message =
-                    format!("{MAX_PENDING_TRANSACTION_COUNT} channel opens and transfers already await the ledger");
+                let message = format!(
+                    "{MAX_PENDING_TRANSACTION_COUNT} channel opens, splices and transfers already await the ledger"
+                );
                 return Err(ApiError::new(ErrorCode::Unavailable, message));
             }
         };

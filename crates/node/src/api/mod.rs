@@ -10,6 +10,7 @@ mod graph;
 mod history;
 mod invoices;
 mod ledger;
+mod liquidity;
 mod metrics;
 mod movements;
 mod openapi;

@@ -103,6 +103,16 @@ fn list_channel_endpoints() -> Vec<Endpoint> {
             .serve_json(|api, Body(request)| async move { api.open_channel(request).await }),
         Route::post("/v1/channels/{scid}/close", "closeChannel", "Starts to close a channel. Idempotent.")
             .serve_json(|api, (Path(scid), Body(request))| async move { api.close_channel(scid, request).await }),
+        Route::post("/v1/channels/{scid}/splicein", "spliceIn", "Deposits into a channel, and waits for the ledger.")
+            .serve_json(
+                |api, (Path(scid), Body(request))| async move { api.splice_channel(scid, false, request).await },
+            ),
+        Route::post(
+            "/v1/channels/{scid}/spliceout",
+            "spliceOut",
+            "Withdraws from a channel, and waits for the ledger.",
+        )
+        .serve_json(|api, (Path(scid), Body(request))| async move { api.splice_channel(scid, true, request).await }),
         Route::post("/v1/chanpolicy", "updatePolicy", "Changes fees and limits.")
             .serve_json(|api, Body(update)| async move { api.update_policy(update).await }),
         Route::post(

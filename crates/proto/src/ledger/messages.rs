@@ -3,16 +3,17 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::{Acquisition, DiskToken, DiskTokenPair, NodeGrant, StandbyEvent, StandbyRequest};
+use super::{Acquisition, ChannelRecord, DiskToken, DiskTokenPair, NodeGrant, StandbyEvent, StandbyRequest};
 use crate::{
     CircuitTag, HtlcId, InstanceId, LockHash, Msat, NodeId, Scid, Side, Signature, Tick, Timestamp,
     crypto::Signable,
-    graph::{ChannelPolicy, GraphChannel, GraphNode, GraphUpdate},
+    graph::{ChannelPolicy, GraphNode, GraphUpdate},
     lock::Opening,
     proof::{
         CarrierReceipt, ChannelEvidence, CloseAgreement, ExpiryStatement, HashLock, Htlc, ProofHeader, SettledHtlc,
         Signed,
     },
+    splice::{Splice, WithdrawalConsent},
 };
 
 /// The most claims in one [`Operation::RegisterPreimages`].
@@ -89,37 +90,6 @@ pub enum ChannelStatus {
         /// Which sides signed the agreement or submitted evidence.
         has_submitted: [bool; 2],
     } = 2,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-pub struct ChannelRecord {
-    pub scid: Scid,
-    pub nodes: [NodeId; 2],
-    /// The initial balances. Their sum is the capacity.
-    pub deposits: [Msat; 2],
-    pub policies: [Option<ChannelPolicy>; 2],
-    pub status: ChannelStatus,
-}
-
-impl ChannelRecord {
-    pub fn find_side(&self, node_id: &NodeId) -> Option<Side> {
-        Side::BOTH.into_iter().find(|side| self.nodes[side.index()] == *node_id)
-    }
-
-    pub fn capacity(&self) -> Msat {
-        self.deposits[0] + self.deposits[1]
-    }
-
-    pub fn to_graph_update(&self) -> GraphUpdate {
-        match self.status {
-            ChannelStatus::Open => GraphUpdate::UpsertChannel(self.to_graph_channel()),
-            _ => GraphUpdate::RemoveChannel(self.scid),
-        }
-    }
-
-    pub fn to_graph_channel(&self) -> GraphChannel {
-        GraphChannel { scid: self.scid, nodes: self.nodes, capacity: self.capacity(), policies: self.policies }
-    }
 }
 
 /// A request to register `opening`, dropped without a fee from the tick `deadline` on.
@@ -227,6 +197,15 @@ pub enum Operation {
         receipt: Box<Signed<CarrierReceipt>>,
         opening: Opening,
     } = 9,
+    /// Moves `amount` from the author's account to its balance in an open channel. Its nonce is retained forever.
+    Deposit {
+        scid: Scid,
+        amount: Msat,
+    } = 20,
+    /// The reverse of a `Deposit`, with the signature of the author's peer.
+    Withdraw(Box<Signed<WithdrawalConsent>>) = 21,
+    /// Has no effect, and so only returns the receipt of an earlier transaction with its nonce.
+    QueryReceipt = 22,
 }
 
 /// The settle of an HTLC through the ledger.
@@ -278,6 +257,8 @@ pub enum Receipt {
         payee: NodeId,
         amount: Msat,
     } = 4,
+    /// The splice that has this nonce. A repeat with other arguments changes nothing.
+    Spliced(Splice) = 10,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -1,5 +1,6 @@
 //! The settlement service's messages and parameters. Its rules are in `sablewire-ledger-core`.
 
+mod channel_record;
 mod checkpoint;
 mod disk_token;
 mod grant;
@@ -8,6 +9,7 @@ mod parameters;
 mod standby;
 mod status;
 
+pub use channel_record::ChannelRecord;
 pub use checkpoint::{Checkpoint, CheckpointStatement};
 pub use disk_token::{DiskToken, DiskTokenPair};
 pub use grant::{Acquisition, DEFAULT_LEASE_MS, NodeGrant};

@@ -21,13 +21,16 @@ pub struct TransactionCounts {
     pub transfer: u64,
     #[serde(default)]
     pub set_channel_rules: u64,
+    #[serde(default)]
+    pub splice: u64,
 }
 
 impl TransactionCounts {
     pub fn total(&self) -> u64 {
         let close_count = self.cooperative_close + self.force_close + self.dispute_response;
         let setting_count = self.announce_node + self.update_policy + self.set_channel_rules;
-        setting_count + self.open_channel + close_count + self.register_preimages + self.settle_late + self.transfer
+        let funding_count = self.open_channel + self.transfer + self.splice;
+        setting_count + funding_count + close_count + self.register_preimages + self.settle_late
     }
 }
 

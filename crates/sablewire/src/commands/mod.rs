@@ -72,6 +72,8 @@ define_commands! {
     // Operator commands.
     Init => init,
     Getinfo => getinfo,
+    Splicein => splicein,
+    Spliceout => spliceout,
     Transfer => transfer,
     Listpeers => listpeers,
     Listchannels => listchannels,

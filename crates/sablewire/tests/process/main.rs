@@ -44,6 +44,7 @@ mod revocation;
 mod scenarios;
 mod second_copies;
 mod shop;
+mod splices;
 mod stale_data;
 mod standby;
 mod testbed;

@@ -69,6 +69,7 @@ impl Cheat {
 struct Cheater {
     node: NodeIndex,
     cheat: Cheat,
+    is_abusing_splices: bool,
     period_ms: Range<u64>,
     /// The states that each channel has had.
     evidence_history: BTreeMap<Scid, Vec<ChannelEvidence>>,
@@ -78,7 +79,13 @@ struct Cheater {
 }
 
 /// Makes `node` cheat at each opportunity during `period_ms`. It withholds settles beyond the end of that period.
-pub fn install_cheater(world: &mut World, node: NodeIndex, cheat: Cheat, mut period_ms: Range<u64>) {
+pub fn install_cheater(
+    world: &mut World,
+    node: NodeIndex,
+    cheat: Cheat,
+    is_abusing_splices: bool,
+    mut period_ms: Range<u64>,
+) {
     world.mark_cheater(node);
     // The restart makes the cheater's switch repeat what was dropped, so that it drains too.
     world.schedule_action(period_ms.end - world.now_ms(), move |world| world.inject_fault(node, FaultAction::Kill, 0));
@@ -89,8 +96,16 @@ pub fn install_cheater(world: &mut World, node: NodeIndex, cheat: Cheat, mut per
         });
     }
     let (evidence_history, closed_scids, recorded_onions, sent_messages) = Default::default();
-    let mut cheater =
-        Cheater { node, cheat, period_ms, evidence_history, closed_scids, recorded_onions, sent_messages };
+    let mut cheater = Cheater {
+        node,
+        cheat,
+        is_abusing_splices,
+        period_ms,
+        evidence_history,
+        closed_scids,
+        recorded_onions,
+        sent_messages,
+    };
     world.set_interceptor(move |world, envelope| cheater.intercept_envelope(world, envelope));
 }
 
@@ -149,6 +164,17 @@ pub fn forge_removal(world: &World, node: NodeIndex, channel: &Channel, kind: Re
 impl Cheater {
     fn intercept_envelope(&mut self, world: &mut World, envelope: &mut Envelope) -> bool {
         let cheat = self.period_ms.contains(&world.now_ms()).then_some(self.cheat);
+        if self.is_abusing_splices && cheat.is_some() && world.now_ms() < super::FAULT_END_MS {
+            let (is_delivered, abused_scid) = super::splices::abuse_splices(world, self.node, envelope);
+            // The cheater's own switch cannot continue from an overdrawn proof.
+            if let Some(scid) = abused_scid {
+                let (node, delay_ms) = (self.node, self.period_ms.end - world.now_ms() + 1000);
+                world.schedule_action(delay_ms, move |world| world.close_channel(node, scid, true));
+            }
+            if !is_delivered {
+                return false;
+            }
+        }
         match &mut envelope.payload {
             Payload::Event(LedgerEvent::Channels(_)) => {
                 envelope.target != self.node || cheat != Some(Cheat::SettleAfterClose)

@@ -100,7 +100,7 @@ pub(super) fn schedule_faults(world: &mut World, topology: &Topology, kind: Sche
     }
     if let Some(cheat) = kind.cheat {
         let start_ms = sample_time_ms(world);
-        install_cheater(world, node, cheat, start_ms..FAULT_END_MS);
+        install_cheater(world, node, cheat, kind.has_splices, start_ms..FAULT_END_MS);
     }
 }
 

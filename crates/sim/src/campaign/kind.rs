@@ -14,6 +14,8 @@ pub struct ScheduleKind {
     pub has_closes: bool,
     /// `max_stall_ticks` is shorter than the outages. With closes, the dispute window can be too.
     pub has_long_outages: bool,
+    /// Operators deposit and withdraw, and a cheater abuses that.
+    pub has_splices: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,7 +38,7 @@ pub enum DiskFault {
 }
 
 impl ScheduleKind {
-    pub(super) fn sample_kind(rng: &mut impl Rng) -> Self {
+    pub(super) fn sample_kind(rng: &mut impl Rng, seed: u64) -> Self {
         use DiskFault::{Fork, HiddenLoss, Loss, LossAtBothEnds, MemorySnapshot, SecondCopy, StaleClose};
         // The last two values are the probabilities of closes and of long outages.
         let (disk_fault, has_cheater, close_probability, outage_probability) = match rng.random_range(0..32) {
@@ -58,6 +60,7 @@ impl ScheduleKind {
                 .then(|| if rng.random_bool(0.1) { Cheat::ReplayOnion } else { choose_value(rng, &Cheat::ALL) }),
             has_closes: rng.random_bool(close_probability),
             has_long_outages: rng.random_bool(outage_probability),
+            has_splices: seed % 3 == 2,
         }
     }
 

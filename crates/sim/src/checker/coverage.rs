@@ -56,6 +56,7 @@ impl World {
         let parallel_forwards = checker.list_htlcs().filter(|(_, record)| {
             checker.find_htlcs(record.next_onion_id).any(|(direction, _)| Some(direction.scid) != record.next_scid)
         });
+        self.count_splices().into_iter().for_each(|(situation, count)| coverage.add(situation, count as u64));
         for (situation, count) in [
             (Situation::ParallelForward, parallel_forwards.count()),
             (Situation::MissedDeadline, missed_attempts.count()),

@@ -182,7 +182,9 @@ impl Checker {
         let sum_late_settles =
             |direction| widen(list_late_settles(world, direction).map(|settle| settle.htlc.amount).sum());
         let ([min_sent, max_sent], [min_received, max_received]) = (compute_debt(outgoing), compute_debt(incoming));
-        let gain = widen(payouts[closer.index()]) - widen(channel.deposits[closer.index()])
+        let gain = widen(payouts[closer.index()])
+            - widen(channel.deposits[closer.index()])
+            - super::splices::compute_net_splices(&channel.splices, closer)
             + sum_late_settles(incoming)
             - sum_late_settles(outgoing);
         let (min_gain, max_gain) = (min_received - max_sent, max_received - min_sent);

@@ -24,6 +24,7 @@ mod late_settles;
 mod outcome;
 mod ownership;
 mod reports;
+mod splices;
 mod step;
 mod swaps;
 
@@ -84,6 +85,10 @@ struct NodeRecord {
     forfeited_amount: Msat,
     /// What it has received by transfers, and what it has sent.
     transferred_amounts: [Msat; 2],
+    /// By nonce.
+    splice_requests: BTreeMap<u64, splices::SpliceRequest>,
+    /// The channels of which this cheater withdraws funds that its switch keeps spending.
+    overdrawn_scids: BTreeSet<Scid>,
     peer_incarnations: BTreeMap<NodeIndex, Incarnations>,
     /// The disk was rolled back, and nothing has shown that to the node yet.
     is_loss_hidden: bool,

@@ -67,6 +67,7 @@ impl Checker {
                 self.check_final_balances(world, record)?;
             }
         }
+        self.check_splices(world)?;
         self.record_late_settles(world)?;
         self.check_circuits(world)?;
         self.check_swaps()?;
@@ -152,7 +153,8 @@ impl Checker {
         });
         for side in Side::BOTH {
             let (index, node) = (side.index(), self.directions[&(scid, side)].payer);
-            let expected = (record.deposits[index] + paid_amounts[1 - index]).checked_sub(paid_amounts[index]);
+            let expected = (record.deposits[index] + record.splices.deposited[index] + paid_amounts[1 - index])
+                .checked_sub(paid_amounts[index] + record.splices.withdrawn[index]);
             let actual = get_switch(world, node).find_channel(scid).map(|view| view.local_balance_msat);
             ensure!(
                 actual == expected,

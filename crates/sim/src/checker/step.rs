@@ -34,6 +34,7 @@ impl Checker {
         }
         for channel in channels {
             self.record_releases(world, node, channel)?;
+            self.check_known_splices(world, node, channel)?;
             if self.is_reliable(channel.scid) && !self.directions[&(channel.scid, channel.side)].is_diverged {
                 self.check_balances(node, channel)?;
             }
@@ -49,8 +50,11 @@ impl Checker {
         let sequence = direction.get_sequence();
         // A cheater's switch goes back when it adopts a proof that the cheater forged. Any recorded proof must not.
         let is_forged = !is_honest && !direction.contains_header(header);
+        // It also drops the undelivered proofs that spend what the cheater has withdrawn.
+        let is_overdrawn = self.nodes[node as usize].overdrawn_scids.contains(&channel.scid)
+            && header.sequence >= direction.received_sequence;
         ensure!(
-            has_lost_data || is_forged || header.sequence >= sequence,
+            has_lost_data || is_forged || is_overdrawn || header.sequence >= sequence,
             "durability",
             "node {node} went from proof {sequence} to {header:?}"
         );
@@ -257,13 +261,18 @@ impl Checker {
             let direction = &self.directions[&(header.scid, header.payer)];
             let in_flight = direction.proofs[header.sequence as usize].1;
             expected[index] += i128::from(direction.deposit.0) - i128::from((header.transferred + in_flight).0);
+            expected[index] += super::splices::compute_net_splices(&channel.splices, header.payer);
             expected[1 - index] += i128::from(header.transferred.0);
             expected[2] += i128::from(in_flight.0);
         }
         let actual =
             [channel.local_balance(), channel.remote_balance(), channel.in_flight()].map(|sum| i128::from(sum.0));
+        // Until its rebuild, a restored disk can lack the transfers that a withdrawal has taken out.
+        let is_outdated = self.has_lost_data(node)
+            && channel.splices.withdrawn.iter().any(|amount| amount.0 > 0)
+            && expected.iter().any(|sum| *sum < 0);
         ensure!(
-            actual == expected,
+            actual == expected || (is_outdated && actual.iter().sum::<i128>() == expected.iter().sum()),
             "conservation",
             "node {node} splits channel {} into {actual:?}, expected {expected:?}",
             channel.scid

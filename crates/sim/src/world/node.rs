@@ -304,6 +304,9 @@ impl World {
                 Output::Forward(event) if self.config.is_checked => {
                     self.refusals.extend(event.refusal.map(|refusal| (node, refusal)));
                 }
+                Output::Receipt { nonce, receipt } => {
+                    self.run_check(|checker, world| checker.check_receipt(world, node, nonce, &receipt))
+                }
                 Output::Alert(alert) if host == self.get_primary(node) => {
                     self.run_check(|checker, world| checker.check_alert(world, node, &alert));
                     self.alerts.push((node, alert));

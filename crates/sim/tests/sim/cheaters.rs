@@ -125,7 +125,7 @@ fn claim_after_a_release_is_not_paid() {
 fn each_cheat_is_observable_and_costs_honest_nodes_nothing() {
     for cheat in Cheat::ALL {
         let mut world = start_network(&[[A, B], [B, C], [C, 3]], |config| config.ledger.block_capacity = 16);
-        install_cheater(&mut world, B, cheat, 0..20_000);
+        install_cheater(&mut world, B, cheat, false, 0..20_000);
         for action in [Settle, Fail].repeat(3) {
             send_payment(&mut world, &[A, B, C, 3], action, 1000);
         }

@@ -120,6 +120,7 @@ fn wire_messages_round_trip_and_survive_mutation() {
         PeerMessage::Reestablish(Box::new(Reestablish {
             receiver_incarnation: 0,
             max_invoice_time: Default::default(),
+            splices: Default::default(),
             has_agreed_to_close: false,
             scid,
             evidence,

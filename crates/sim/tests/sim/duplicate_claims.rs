@@ -19,7 +19,7 @@ fn forwarder_cannot_keep_a_payment_by_filling_blocks_with_duplicate_claims() {
     let channel_ends: Vec<_> = [[A, B], [B, C]].into_iter().chain(attacker_channels).collect();
     let mut world = start_network(&channel_ends, |config| config.ledger.block_capacity = BLOCK_CAPACITY);
     attackers.clone().for_each(|node| world.mark_cheater(node));
-    install_cheater(&mut world, B, Cheat::WithholdSettle, 0..20_000);
+    install_cheater(&mut world, B, Cheat::WithholdSettle, false, 0..20_000);
     let payment_hash = send_payment(&mut world, &[A, B, C], Settle, 0);
     wait_for_status(&mut world, A, payment_hash, PaymentStatus::Settled);
     let lock = get_channel(&world, C, BC).incoming.proof.htlcs[0].lock;

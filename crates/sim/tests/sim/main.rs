@@ -56,6 +56,7 @@ mod results;
 mod routing;
 mod scenario;
 mod slow_peers;
+mod splices;
 mod stale_closes;
 mod stalled_connections;
 mod support;

@@ -105,6 +105,7 @@ impl Peers {
                 PeerMessage::Reestablish(Box::new(Reestablish {
                     receiver_incarnation: 0,
                     max_invoice_time: Default::default(),
+                    splices: Default::default(),
                     has_agreed_to_close: false,
                     scid,
                     evidence,

@@ -78,7 +78,7 @@ fn close_with_stale_evidence() -> World {
 
 fn replay_onion() -> World {
     let mut world = start_network(&[[A, B], [B, C], [C, D]], |_| {});
-    install_cheater(&mut world, B, Cheat::ReplayOnion, 0..5000);
+    install_cheater(&mut world, B, Cheat::ReplayOnion, false, 0..5000);
     let invoice = create_swap_invoice(&mut world, D, Fail);
     pay_invoice(&mut world, &[A, B, C, D], &invoice, None);
     world.run_for(5000);

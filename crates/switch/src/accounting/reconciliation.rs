@@ -4,6 +4,7 @@ use sablewire_api::{Movement, MovementKind};
 use sablewire_proto::{
     Msat, Scid, Side,
     ledger::{ChannelStatus, Heartbeat},
+    splice::SpliceTotals,
 };
 
 use super::{MovementReader, books::to_signed};
@@ -39,6 +40,21 @@ impl Switch {
         let amount_msat = if info.side == Side::First { -push_msat } else { push_msat };
         let deposit_msat = to_signed(info.record.deposits[info.side.index()]);
         self.book_channel_change(scid, MovementKind::ChannelOpen, amount_msat, deposit_msat);
+        self.book_splices(scid, SpliceTotals::default());
+    }
+
+    /// Books this node's splices of the channel `scid` that the ledger has applied after the `previous` ones.
+    pub(crate) fn book_splices(&mut self, scid: Scid, previous: SpliceTotals) {
+        let info = self.state.links.get(scid).info();
+        let (totals, index) = (info.record.splices, info.side.index());
+        for (kind, change_msat) in [
+            (MovementKind::SpliceIn, to_signed(totals.deposited[index]) - to_signed(previous.deposited[index])),
+            (MovementKind::SpliceOut, to_signed(previous.withdrawn[index]) - to_signed(totals.withdrawn[index])),
+        ] {
+            if change_msat != 0 {
+                self.book_channel_change(scid, kind, 0, change_msat);
+            }
+        }
     }
 
     /// Call it once the payout of the channel `scid` is booked.
@@ -102,7 +118,8 @@ impl Switch {
     fn measure_channel_funds(&self, link: &Link, is_exact: &mut bool) -> i64 {
         let (info, channel, circuits) = (link.info(), link.channel(), &self.state.circuits);
         let [received, sent] = [&channel.incoming, &channel.outgoing].map(|side| side.proof.header.body.transferred.0);
-        let share_msat = to_signed(info.record.deposits[info.side.index()]) + received.wrapping_sub(sent).cast_signed();
+        let share_msat = (info.record.compute_funding()[info.side.index()] as i64)
+            .wrapping_add(received.wrapping_sub(sent).cast_signed());
         let mut funds_msat = if link.is_closed() { 0 } else { share_msat - to_signed(link.sum_staged_fees()) };
         *is_exact &= !link.is_closed() || info.phase == LinkPhase::PaidOut;
         for (_, incoming) in circuits.list_incoming(link.scid()) {

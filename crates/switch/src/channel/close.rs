@@ -31,7 +31,11 @@ impl Switch {
             if (link.info().record.nodes, link.info().record.deposits) != (record.nodes, record.deposits) {
                 return;
             }
+            let previous_splices = link.info().record.splices;
             self.state.links.get_mut(scid).set_record(record);
+            if self.state.links.get(scid).info().record.splices != previous_splices {
+                self.follow_splices(scid, previous_splices);
+            }
         } else {
             self.state.set_link_info(LinkInfo::new(record, side, self.context.config.default_policy));
             self.state.recovery.add_channel(scid);
@@ -192,6 +196,7 @@ impl Switch {
             }
         }
         self.sign_updates(scid);
+        self.abandon_withdrawal(scid, "has not answered before the close");
         self.submissions.cancel(&Purpose::Policy(scid));
         self.submissions.cancel(&Purpose::CooperativeClose(scid));
         self.wake_link(scid);

@@ -82,13 +82,24 @@ impl Switch {
         if node_id == self.context.node_id {
             return Err(CommandError::InvalidArgument(format!("{field} {node_id} is this node")));
         }
-        let purpose = Purpose::Command { nonce };
-        if !self.ledger.is_subscribed() && !self.submissions.is_pending(&purpose) {
+        self.submit_for_operator(nonce, Purpose::Command { nonce }, operation)
+    }
+
+    pub(super) fn submit_for_operator(
+        &mut self,
+        nonce: u64,
+        purpose: Purpose,
+        operation: Operation,
+    ) -> Result<(), CommandError> {
+        let is_pending = self.submissions.has_nonce(nonce);
+        if !self.ledger.is_subscribed() && !is_pending {
             return Err(CommandError::Unavailable("the ledger is unreachable".into()));
         }
         // Every unanswered request with `nonce` gets the receipt of the newest submission.
         self.context.outbox.discard_rejection(nonce);
-        self.submissions.submit(&mut self.context, purpose, operation);
+        if !is_pending {
+            self.submissions.submit(&mut self.context, purpose, operation);
+        }
         Ok(())
     }
 
@@ -100,7 +111,7 @@ impl Switch {
     }
 }
 
-fn validate_amount(field: &str, amount: Msat) -> Result<(), CommandError> {
+pub(super) fn validate_amount(field: &str, amount: Msat) -> Result<(), CommandError> {
     if (Msat(1)..=MAX_AMOUNT).contains(&amount) {
         return Ok(());
     }

@@ -8,6 +8,7 @@ mod payout;
 mod peer;
 mod signing;
 mod slow_peers;
+mod splice;
 mod stalled_connections;
 
 pub(crate) use link::*;

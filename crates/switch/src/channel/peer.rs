@@ -37,6 +37,7 @@ impl Switch {
         for scid in self.state.links.list_peer_scids(&peer).to_vec() {
             self.state.links.get_mut(scid).end_session(&mut self.context);
             self.recovery_session.discard_refund_request(scid);
+            self.abandon_withdrawal(scid, "has disconnected without an answer");
             self.wake_link(scid);
         }
     }
@@ -144,6 +145,7 @@ impl Switch {
             }
             (_, PeerMessage::CloseSigned(agreement)) => self.handle_close_signed(&agreement),
             (_, PeerMessage::CarrierHeld(receipt)) => self.handle_carrier_receipt(receipt),
+            (_, PeerMessage::Splice { message, .. }) => self.handle_splice_message(scid, *message),
         }
         Ok(())
     }
@@ -160,6 +162,10 @@ impl Switch {
         if self.can_reveal_rollback(scid) && is_loss_proven_by_peer(&self.context, self.state.links.get(scid), &message)
         {
             return self.record_data_loss(scid);
+        }
+        // The ends would disagree on which proofs are funded. The one that lacks a splice reconnects once it has it.
+        if message.splices.count != self.state.links.get(scid).channel().splices.count {
+            return self.register_lost_payments(scid, &message.received_settles);
         }
         if message.has_agreed_to_close {
             self.start_shutdown(scid, false);
@@ -179,7 +185,9 @@ impl Switch {
                 self.register_lost_payments(scid, &message.received_settles);
                 return match error {
                     RebuildError::Refused(reason) => self.disconnect_peer(scid, reason),
-                    RebuildError::Forked(_) => self.close_for_violation(scid, error.to_string()),
+                    RebuildError::Forked(_) | RebuildError::PrecedesWithdrawal => {
+                        self.close_for_violation(scid, error.to_string())
+                    }
                 };
             }
         }
@@ -212,7 +220,14 @@ impl Switch {
 
     fn handle_update(&mut self, update: Update, onions: Vec<Option<PeeledOnion>>) -> Result<(), Violation> {
         let scid = update.delta.header.body.scid;
-        match self.state.links.get_mut(scid).receive_update(&update)? {
+        let link = self.state.links.get_mut(scid);
+        // That is no violation, because the peer can have seen the withdrawal's expiry first.
+        if link.is_spending_reserved_funds(&update.delta) {
+            self.request_heartbeat();
+            self.disconnect_peer(scid, "a proof spends the funds of a pending withdrawal");
+            return Ok(());
+        }
+        match link.receive_update(&update)? {
             Ordering::Next => self.apply_update(scid, update, onions),
             Ordering::Duplicate => {}
             Ordering::Gap => self.disconnect_peer(scid, "a proof is out of order"),
@@ -287,7 +302,7 @@ impl Switch {
         self.freeze_link(scid, CloseReason::ProtocolViolation);
     }
 
-    fn disconnect_peer(&mut self, scid: Scid, reason: &str) {
+    pub(super) fn disconnect_peer(&mut self, scid: Scid, reason: &str) {
         self.close_connection(self.state.links.get(scid).peer(), format!("channel {scid}: {reason}"));
     }
 

@@ -114,6 +114,7 @@ impl Switch {
         self.correct_lost_period();
         self.state.payments.report_withheld_failures(&mut self.context, self.state.recovery.lost_period());
         self.review_lost_reservations();
+        self.expire_withdrawals(heartbeat.tick);
         self.state.invoices.cancel_expired_invoices(&mut self.context);
         self.apply_notices(NodeTime(requested_at.0));
         self.ledger.graph.ledger_version = heartbeat.graph_version;
@@ -163,6 +164,10 @@ impl Switch {
                 }
                 self.context.outbox.push_durable(Output::Receipt { nonce, receipt })
             }
+            (Purpose::WithdrawalQuery { scid, amount, .. }, _, receipt) => {
+                self.continue_withdrawal(nonce, scid, amount, receipt)
+            }
+            (Purpose::WithdrawalRejection { reason, .. }, _, receipt) => self.reject_withdrawal(nonce, reason, receipt),
             (Purpose::LateSettle(key), ..) => self.finish_late_settle(key),
             (
                 Purpose::CarriedSettle(key),

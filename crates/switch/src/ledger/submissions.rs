@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rand::Rng;
 use sablewire_proto::{
-    Scid,
+    Msat, Scid,
     ledger::{LedgerRequest, Operation, Receipt, Transaction},
     proof::Signed,
 };
@@ -25,6 +25,17 @@ pub(crate) enum Purpose {
     Command {
         nonce: u64,
     },
+    /// Precedes the operator's withdrawal of `amount`, and asks whether the ledger has applied `nonce`.
+    WithdrawalQuery {
+        nonce: u64,
+        scid: Scid,
+        amount: Msat,
+    },
+    /// Asks the same before a withdrawal is reported as failed.
+    WithdrawalRejection {
+        nonce: u64,
+        reason: String,
+    },
     Announcement,
     ChannelRules,
     Policy(Scid),
@@ -38,6 +49,17 @@ pub(crate) enum Purpose {
     LateSettle(HtlcKey),
     /// The late settle of this HTLC by a carrier. The ledger applies only one of the two kinds.
     CarriedSettle(HtlcKey),
+}
+
+impl Purpose {
+    fn get_command_nonce(&self) -> Option<u64> {
+        match *self {
+            Self::Command { nonce } | Self::WithdrawalQuery { nonce, .. } | Self::WithdrawalRejection { nonce, .. } => {
+                Some(nonce)
+            }
+            _ => None,
+        }
+    }
 }
 
 struct Submission {
@@ -56,6 +78,10 @@ pub(crate) struct Submissions {
 impl Submissions {
     pub fn is_pending(&self, purpose: &Purpose) -> bool {
         self.nonces.contains_key(purpose)
+    }
+
+    pub fn has_nonce(&self, nonce: u64) -> bool {
+        self.pending.contains_key(&nonce)
     }
 
     pub fn has_claims(&self) -> bool {
@@ -103,7 +129,7 @@ impl Submissions {
     ) -> Option<(Purpose, Operation)> {
         let submission = self.pending.get_mut(&nonce)?;
         if let Receipt::Rejected(reason) = receipt
-            && !matches!(submission.purpose, Purpose::Command { .. })
+            && submission.purpose.get_command_nonce().is_none()
         {
             if submission.rejection_count == 0 {
                 let transaction = describe_purpose(&submission.purpose);
@@ -123,7 +149,7 @@ impl Submissions {
         if self.is_pending(&purpose) {
             return None;
         }
-        let nonce = if let Purpose::Command { nonce } = purpose { nonce } else { context.rng.random() };
+        let nonce = purpose.get_command_nonce().unwrap_or_else(|| context.rng.random());
         self.nonces.insert(purpose.clone(), nonce);
         self.pending.insert(nonce, Submission { purpose, operation, rejection_count: 0 });
         Some(nonce)
@@ -132,7 +158,9 @@ impl Submissions {
 
 fn describe_purpose(purpose: &Purpose) -> String {
     match purpose {
-        Purpose::Command { nonce } => format!("with nonce {nonce}"),
+        Purpose::Command { nonce }
+        | Purpose::WithdrawalQuery { nonce, .. }
+        | Purpose::WithdrawalRejection { nonce, .. } => format!("with nonce {nonce}"),
         Purpose::Announcement => "announce_node".into(),
         Purpose::ChannelRules => "set_channel_rules".into(),
         Purpose::Policy(scid) => format!("update_policy of channel {scid}"),

@@ -102,7 +102,7 @@ pub(crate) fn plan_payout(
     let widen = |amount: Msat| i128::from(amount.0);
     let sent = widen(header.transferred) + paid_outgoing.iter().map(|settle| widen(settle.amount)).sum::<i128>();
     let known_proof = &channel.incoming.proof;
-    let gain = widen(payouts[side.index()]) - widen(channel.deposits[side.index()]) + sent
+    let gain = widen(payouts[side.index()]) - link.info().record.compute_funding()[side.index()] + sent
         - widen(known_proof.header.body.transferred);
 
     let has_missed_dispute = has_missed_dispute(link, is_stale);

@@ -34,6 +34,9 @@ pub(crate) enum RebuildError {
     /// The peer has signed two histories, so only the ledger can decide the channel.
     #[error("the peer's proof {0} contradicts an earlier one")]
     Forked(u64),
+    /// The peer cheats, or has lost data too. Its older proofs can spend withdrawn funds.
+    #[error("neither end has the proofs of the last withdrawal")]
+    PrecedesWithdrawal,
 }
 
 /// Returns `None` if the peer shows nothing that a retransmission cannot supply. An error ends the connection.
@@ -50,10 +53,18 @@ pub(crate) fn plan_rebuild(
         (is_proof_forgotten(current, outgoing), is_release_forgotten(current, incoming));
     let is_loss_proven = has_newer_proof || has_newer_release;
     let has_gap = link.is_behind(message);
-    // The peer has agreed with another disk of this node, and would take a retransmission for a violation.
-    let has_abandoned_updates = message.has_agreed_to_close
-        && recovery.is_channel_stale(scid)
-        && outgoing.proof.htlcs.is_empty()
+    for (payer, stored) in [(side, &current.outgoing), (side.opposite(), &current.incoming)] {
+        if stored.sequence().max(message.evidence[payer.index()].sequence()) < current.splices.sequences[payer.index()]
+        {
+            return Err(RebuildError::PrecedesWithdrawal);
+        }
+    }
+    // The peer has agreed to a close or a withdrawal with another disk of this node, and would take a retransmission for a violation.
+    let is_agreed = message.has_agreed_to_close && outgoing.proof.htlcs.is_empty();
+    let received_proof = if has_gap { &incoming.proof } else { &current.incoming.proof };
+    let reserved = message.splices.reservation.compute_amount(current.splices.withdrawn[side.index()]);
+    let has_abandoned_updates = recovery.is_channel_stale(scid)
+        && (is_agreed || current.has_unfunded_update(&outgoing.proof, received_proof, reserved))
         && (current.acknowledged_sequence()..current.outgoing.sequence()).contains(&outgoing.sequence());
     // The peer adopts a stored proof that conflicts with an unacknowledged one. It cannot withdraw an acknowledged one.
     let must_be_successor = has_gap
@@ -96,6 +107,7 @@ pub(crate) fn plan_rebuild(
     }
     if channel.incoming.release.body.sequence > channel.incoming.sequence()
         || !channel.is_funded(&channel.outgoing.proof, &channel.incoming.proof)
+        || (has_gap && !link.is_reservation_funded_by(&channel))
     {
         return Err(RebuildError::Refused("the reestablish message has inconsistent evidence"));
     }

@@ -72,7 +72,8 @@ impl Switch {
             }
         } else if outgoing.proof.header.body.next_htlc_id > plan.first_omitted_id {
             let mut channel = Channel::new(scid, side, stored.deposits);
-            (channel.outgoing, channel.incoming) = (outgoing.clone(), incoming.clone());
+            (channel.outgoing, channel.incoming, channel.splices) =
+                (outgoing.clone(), incoming.clone(), stored.splices);
             if !channel.is_funded(&outgoing.proof, &incoming.proof) {
                 return;
             }

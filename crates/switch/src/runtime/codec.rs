@@ -7,6 +7,7 @@ use sablewire_proto::{
     crypto::{Keyring, Signable},
     onion::PeeledOnion,
     proof::MAX_STATEMENT_LOCK_COUNT,
+    splice::SpliceMessage,
     wire::{Add, AddRouting, MAX_UPDATE_ADD_COUNT, MAX_UPDATE_STATEMENT_COUNT, PeerMessage, Update},
 };
 
@@ -62,6 +63,10 @@ impl MessageCodec {
             PeerMessage::Release { release, .. } => release.is_signed_by(&peer, keyring, network_id),
             PeerMessage::CloseSigned(agreement) => agreement.is_signed_by(&peer, keyring, network_id),
             PeerMessage::CarrierHeld(receipt) => receipt.is_signed_by(&peer, keyring, network_id),
+            PeerMessage::Splice { message, .. } => match &**message {
+                SpliceMessage::Consent(consent) => consent.is_signed_by(&peer, keyring, network_id),
+                _ => true,
+            },
             PeerMessage::Superseded(grant) => grant.is_signed_by(network_id, keyring, network_id),
             _ => true,
         };

@@ -27,7 +27,7 @@ pub enum Output {
     /// Dial the connected peer once. Its connection stays until a new one replaces it.
     Redial(NodeId),
     Ledger(LedgerRequest),
-    /// The result of [`crate::Switch::open_channel`] or [`crate::Switch::transfer_funds`].
+    /// The result of [`crate::Switch::open_channel`], [`crate::Switch::transfer_funds`] or a splice.
     Receipt {
         nonce: u64,
         receipt: Receipt,

@@ -111,6 +111,7 @@ impl Peer<'_> {
                 let message = Reestablish {
                     receiver_incarnation: 0,
                     max_invoice_time: Default::default(),
+                    splices: Default::default(),
                     has_agreed_to_close: false,
                     scid,
                     evidence,

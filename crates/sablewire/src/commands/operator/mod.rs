@@ -32,6 +32,8 @@ pub mod queryroutes;
 pub mod reputation;
 pub mod restore;
 pub mod settleinvoice;
+pub mod splicein;
+pub mod spliceout;
 pub mod standby;
 pub mod stop;
 pub mod transfer;

@@ -18,7 +18,7 @@ pub struct Arguments {
     node: NodeConnection,
 }
 
-fn generate_key() -> String {
+pub fn generate_key() -> String {
     let key = format!("{:032x}", rand::random::<u128>());
     print_diagnostic(format_args!("If this command is interrupted, repeat it with --idempotency-key {key}"));
     key

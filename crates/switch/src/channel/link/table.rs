@@ -77,7 +77,7 @@ impl LinkTable {
             self.scids_by_peer.entry(link.peer()).or_default().push(scid);
             self.links.insert(scid, Box::new(link));
         }
-        *self.get_mut(scid).info_mut() = info;
+        self.get_mut(scid).set_info(info);
     }
 
     pub fn set_connected(&mut self, peer: NodeId, is_connected: bool) {

@@ -143,8 +143,6 @@ impl Link {
     }
 
     fn build_agreement(&self) -> CloseAgreement {
-        let channel = &self.channel;
-        let payouts = order_by_side(channel.side, channel.local_balance(), channel.remote_balance());
-        CloseAgreement { scid: channel.scid, payouts }
+        CloseAgreement { scid: self.scid(), payouts: self.channel.compute_agreed_payouts() }
     }
 }

@@ -4,6 +4,7 @@ mod close;
 mod delays;
 mod epochs;
 mod session;
+mod splices;
 mod updates;
 
 use std::{
@@ -126,6 +127,7 @@ pub(crate) struct Link {
     epochs: epochs::EpochState,
     /// The creation time of the newest invoice that the peer has tried to pay on this channel.
     peer_invoice_time: Timestamp,
+    splices: splices::SpliceSession,
     session: Session,
     liveness: Liveness,
     /// The peer has not answered since a step of the wall clock, which can indicate a return to a memory snapshot.
@@ -169,6 +171,7 @@ impl Link {
             was_payout_undone: false,
             epochs: Default::default(),
             peer_invoice_time: Timestamp::default(),
+            splices: Default::default(),
             session: Session::Inactive,
             liveness: Liveness::Idle,
             may_be_rolled_back: false,
@@ -245,7 +248,9 @@ impl Link {
         matches!(self.info.record.status, ChannelStatus::Closed { .. })
     }
 
-    pub fn set_record(&mut self, record: ChannelRecord) {
+    pub fn set_record(&mut self, mut record: ChannelRecord) {
+        // If the ledger has lost the only splice, the proofs can still exceed the deposits.
+        record.splices.count = record.splices.count.max(self.info.record.splices.count.min(1));
         // Only its receipt confirms an own policy, because an older transaction may be queued behind `record`.
         if self.info.is_policy_published {
             // A stale disk has an old policy, and the ledger the current one.
@@ -256,6 +261,7 @@ impl Link {
             }
         }
         if self.info.record != record {
+            self.channel.splices = record.splices;
             self.info_mut().record = record;
         }
         if self.info.phase == LinkPhase::PaidOut && !self.is_closed() {
@@ -387,11 +393,17 @@ impl Link {
             LinkEvent::ReleaseReceived(release) => channel.apply_outgoing_release(release.clone()),
             LinkEvent::Replaced(replacement, settle_log) => {
                 (*channel, self.settle_log) = (Channel::clone(replacement), settle_log.clone());
+                channel.splices = self.info.record.splices;
             }
         }
     }
 
-    pub(super) fn info_mut(&mut self) -> &mut LinkInfo {
+    pub(super) fn set_info(&mut self, info: LinkInfo) {
+        self.channel.splices = info.record.splices;
+        *self.info_mut() = info;
+    }
+
+    fn info_mut(&mut self) -> &mut LinkInfo {
         self.is_info_changed = true;
         &mut self.info
     }

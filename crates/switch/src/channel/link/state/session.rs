@@ -132,6 +132,7 @@ impl Link {
             received_settles: settles.copied().collect(),
             receiver_incarnation: self.peer_incarnation,
             max_invoice_time: self.peer_invoice_time,
+            splices: self.build_splice_status(),
         }));
         self.send_plain_lock_onions(context, circuits);
         let channel = &self.channel;
@@ -149,12 +150,12 @@ impl Link {
         }
     }
 
-    /// Returns whether this node lacks updates of the sender of `message` that it has acknowledged or spent. It must
+    /// Returns whether this node lacks updates of the sender of `message` that it has acknowledged or used. It must
     /// then adopt the peer's proof, instead of waiting for a retransmission.
     pub fn is_behind(&self, message: &Reestablish) -> bool {
         let incoming = &self.channel.incoming;
         incoming.sequence() < message.acknowledged_sequence
-            || !self.channel.is_direction_funded(
+            || self.channel.has_used_later_funds(
                 self.info.side,
                 &message.evidence[self.info.side.index()].proof,
                 &incoming.proof,
@@ -165,7 +166,7 @@ impl Link {
     pub fn is_peer_behind(&self, message: &Reestablish) -> bool {
         let outgoing = &message.evidence[self.info.side.index()];
         outgoing.sequence() < self.channel.acknowledged_sequence()
-            || !self.channel.is_direction_funded(
+            || self.channel.has_used_later_funds(
                 self.info.side.opposite(),
                 &self.channel.incoming.proof,
                 &outgoing.proof,
@@ -180,6 +181,7 @@ impl Link {
         (self.responsive_since, self.takeover_deadline) = (context.now(), NodeTime(0));
         self.add_deadlines.clear();
         self.backlog = Default::default();
+        self.start_splice_session(&message.splices);
         self.may_be_rolled_back = false;
         // A peer that is behind adopts the proof that it was just shown.
         if !self.is_peer_behind(message) {

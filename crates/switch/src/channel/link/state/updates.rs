@@ -20,14 +20,17 @@ const QUIET_DELAY_COUNT: u64 = 4;
 
 impl Link {
     pub fn spendable_balance(&self) -> Msat {
-        self.channel.spendable_balance().saturating_sub(self.staged.added_amount)
+        self.channel
+            .spendable_balance()
+            .saturating_sub(self.staged.added_amount.saturating_add(self.compute_unspendable_amount()))
     }
 
     /// Returns the spendable balance once the staged removals have returned the amounts of unpaid HTLCs.
     pub fn compute_balance_after_removals(&self) -> Msat {
         let unpaid = self.staged.removals.iter().filter(|(_, removal)| removal.kind.opening().is_none());
         let htlcs = unpaid.filter_map(|(id, _)| self.channel.outgoing.proof.find_htlc(*id));
-        self.spendable_balance() + htlcs.map(|htlc| htlc.amount).sum()
+        let balance = self.channel.spendable_balance() + htlcs.map(|htlc| htlc.amount).sum();
+        balance.saturating_sub(self.staged.added_amount.saturating_add(self.compute_unspendable_amount()))
     }
 
     pub fn sum_staged_fees(&self) -> Msat {
