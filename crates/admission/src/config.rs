@@ -57,7 +57,12 @@ pub struct AdmissionConfig {
     pub policy: PolicyKind,
     /// Admits every HTLC with its signals unchanged, and counts those that the policy refuses.
     pub observe_only: bool,
-    /// The longest hold of a fulfilled HTLC that costs no reputation.
+    /// `headroom` takes half of the success fee upfront from HTLCs in the reserve, and limits the long ones there.
+    pub requires_prepayments: bool,
+    /// A channel without a recent jam takes no prepayment for a slot while it has fewer HTLCs. On a small channel, honest load
+    /// enters the reserve by chance.
+    pub min_prepaid_slot_count: u32,
+    /// The hold from which an HTLC with a price forfeits all that it can. A quarter of it is free.
     pub resolution_period_ms: u64,
     pub half_life_ticks: u64,
     /// The part of a channel's slots that any HTLC may use without a price.
@@ -83,6 +88,8 @@ impl Default for AdmissionConfig {
         Self {
             policy: PolicyKind::Headroom,
             observe_only: false,
+            requires_prepayments: true,
+            min_prepaid_slot_count: 128,
             resolution_period_ms: 1000,
             half_life_ticks: 20_160,
             general_slot_percent: 40,

@@ -9,6 +9,18 @@ use borsh::{BorshDeserialize, BorshSerialize};
 const RESERVE_TAG: u32 = u32::MAX;
 /// Replaces `RESERVE_TAG` if `is_liquidity_only` is set. It is also a NaN.
 const LIQUIDITY_ONLY_TAG: u32 = u32::MAX - 1;
+/// Each of these NaNs precedes all that, if `is_long` is set, and if `credit_lock` follows.
+const LONG_TAG: u32 = u32::MAX - 2;
+const CREDIT_TAG: u32 = u32::MAX - 3;
+
+/// The credit that replaces a prepayment.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct CreditLock {
+    /// In typical fees.
+    pub amount: f32,
+    /// The hold that forfeits all of it.
+    pub max_hold_ms: f32,
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(crate) struct Excess {
@@ -18,10 +30,19 @@ pub(crate) struct Excess {
     pub reserve_msat: u64,
     /// The HTLC has a price for its amount, and its slot is within the general limit.
     pub is_liquidity_only: bool,
+    /// The HTLC can hold its slot for longer than [`crate::Request::short_hold_ms`].
+    pub is_long: bool,
+    pub credit_lock: Option<CreditLock>,
 }
 
 impl BorshSerialize for Excess {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if self.is_long {
+            LONG_TAG.serialize(writer)?;
+        }
+        if let Some(credit_lock) = self.credit_lock {
+            (CREDIT_TAG, credit_lock).serialize(writer)?;
+        }
         if self.is_liquidity_only {
             (LIQUIDITY_ONLY_TAG, self.reserve_msat).serialize(writer)?;
         } else if self.reserve_msat > 0 {
@@ -33,11 +54,18 @@ impl BorshSerialize for Excess {
 
 impl BorshDeserialize for Excess {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let tag = u32::deserialize_reader(reader)?;
+        let (mut tag, mut credit_lock) = (u32::deserialize_reader(reader)?, None);
+        let is_long = tag == LONG_TAG;
+        if is_long {
+            tag = u32::deserialize_reader(reader)?;
+        }
+        if tag == CREDIT_TAG {
+            (credit_lock, tag) = (Some(CreditLock::deserialize_reader(reader)?), u32::deserialize_reader(reader)?);
+        }
         let (reserve_msat, burst_share) = match tag {
             RESERVE_TAG | LIQUIDITY_ONLY_TAG => BorshDeserialize::deserialize_reader(reader)?,
             bits => (0, borsh::from_slice(&bits.to_le_bytes())?),
         };
-        Ok(Self { burst_share, reserve_msat, is_liquidity_only: tag == LIQUIDITY_ONLY_TAG })
+        Ok(Self { burst_share, reserve_msat, is_liquidity_only: tag == LIQUIDITY_ONLY_TAG, is_long, credit_lock })
     }
 }

@@ -4,7 +4,7 @@ use foldhash::HashMap;
 
 use crate::{
     pending::PendingHtlcs,
-    types::{Charge, Grant, Pair},
+    types::{Bucket, Charge, Grant, Pair},
     usage::{Change, Usage},
 };
 
@@ -18,6 +18,10 @@ pub(crate) struct Exposure {
     pub endorsed_count: f64,
     pub endorsed_fees_msat: f64,
     pub own_payment_count: f64,
+    /// The long HTLCs, and those of them whose slot lies in the reserve.
+    pub long_count: f64,
+    pub long_reserve_count: f64,
+    pub locked_credit: f64,
     pub allowance_cost: f64,
     /// Locked collateral, or the in-flight risk of a BOLT policy.
     pub locked_msat: f64,
@@ -48,6 +52,12 @@ impl Exposure {
         };
         self.allowance_cost += sign * f64::from(allowance_cost);
         self.locked_msat += sign * f64::from(locked_msat);
+        self.locked_credit += sign * grant.excess.credit_lock.map_or(0.0, |lock| f64::from(lock.amount));
+        if grant.excess.is_long {
+            self.long_count += sign;
+            self.long_reserve_count +=
+                sign * f64::from(grant.bucket != Bucket::General && !grant.excess.is_liquidity_only);
+        }
         if grant.incoming_channel_id.is_none() {
             self.own_payment_count += sign;
         }

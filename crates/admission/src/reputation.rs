@@ -103,7 +103,7 @@ impl Reputation {
 }
 
 /// The key breaks ties, so that exactly half is dropped in any iteration order.
-fn prune_lower_half<K: Copy + Ord + Hash, V>(scores: &mut HashMap<K, V>, get_value: impl Fn(&V) -> f64) {
+pub(crate) fn prune_lower_half<K: Copy + Ord + Hash, V>(scores: &mut HashMap<K, V>, get_value: impl Fn(&V) -> f64) {
     if scores.len() > MAX_SCORE_COUNT {
         let mut entries: Vec<_> = scores.iter().map(|(&key, score)| (get_value(score), key)).collect();
         let compare = |first: &(f64, K), second: &(f64, K)| first.0.total_cmp(&second.0).then(first.1.cmp(&second.1));

@@ -24,8 +24,7 @@ const INITIAL_PAYMENT_COUNT: f64 = 8.0;
 /// NaN, which Borsh never writes.
 const DEMAND_TAG: u64 = u64::MAX;
 
-/// Means over the payments that an outgoing peer has settled. An unusually slow payment has a low weight in them,
-/// but hundreds of those each second still become the norm (K346).
+/// Means over the payments that an outgoing peer has settled. An unusually slow payment has a low weight in them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize)]
 pub(crate) struct Traffic {
     payment_count: f64,
@@ -38,7 +37,7 @@ pub(crate) struct Traffic {
 }
 
 impl Traffic {
-    pub fn compute_max_usual_hold_ms(&self) -> f64 {
+    fn compute_max_usual_hold_ms(&self) -> f64 {
         HOLD_TOLERANCE_MS + USUAL_HOLD_FACTOR * self.mean_hold_ms
     }
 
@@ -58,17 +57,20 @@ impl Traffic {
         self.recent_hold_ms.get_value(decay) * std::f64::consts::LN_2 / CONCURRENCY_HALF_LIFE_MS
     }
 
-    pub fn record_payment(&mut self, grant: &Grant, hold_ms: f64, now_ms: u64) {
+    /// `significance` is below 1 for a tiny amount. It scales the payment's effect on the mean hold, and
+    /// that of an unusually slow payment on the concurrency. Otherwise tiny payments could make any hold and any load usual.
+    pub fn record_payment(&mut self, grant: &Grant, significance: f64, hold_ms: f64, now_ms: u64) {
         let promptness = self.compute_promptness(hold_ms);
         let (weight, amount_msat) = (promptness * promptness, grant.amount_msat as f64);
         self.payment_count = (self.payment_count + weight).min(WINDOW_PAYMENT_COUNT);
-        for (mean, sample) in [
-            (&mut self.mean_hold_ms, hold_ms),
-            (&mut self.mean_amount_msat, amount_msat),
-            (&mut self.mean_squared_amount, amount_msat * amount_msat),
+        for (mean, sample, weight) in [
+            (&mut self.mean_hold_ms, hold_ms, weight * significance),
+            (&mut self.mean_amount_msat, amount_msat, weight),
+            (&mut self.mean_squared_amount, amount_msat * amount_msat, weight),
         ] {
             *mean += (sample - *mean) * weight / self.payment_count;
         }
+        let weight = if promptness < 1.0 { weight * significance } else { 1.0 };
         self.recent_hold_ms.add_value(Decay { now_ms, half_life_ms: CONCURRENCY_HALF_LIFE_MS }, weight * hold_ms);
     }
 
@@ -112,15 +114,27 @@ pub(crate) struct TypicalAmount {
 }
 
 impl TypicalAmount {
+    /// Returns 0 before the first payment.
+    pub fn get_amount_msat(&self, decay: Decay) -> u64 {
+        self.decode_mean(self.weight_sum.get_value(decay), decay) as u64
+    }
+
     /// Returns how much the payment counts, from 0 to 1.
+    pub fn compute_weight(&self, amount_msat: u64, decay: Decay) -> f64 {
+        let weight_sum = self.weight_sum.get_value(decay);
+        if weight_sum < INITIAL_PAYMENT_COUNT {
+            return 1.0;
+        }
+        (f64::from(amount_msat.max(1) as f32 / self.decode_mean(weight_sum, decay)) / FULL_WEIGHT_SHARE).min(1.0)
+    }
+
+    fn decode_mean(&self, weight_sum: f64, decay: Decay) -> f32 {
+        f32::from_bits((self.logarithm_sum.get_value(decay) / weight_sum) as u32)
+    }
+
+    /// Returns the payment's weight.
     pub fn record_payment(&mut self, amount_msat: u64, decay: Decay) -> f64 {
-        let (amount_msat, weight_sum) = (amount_msat.max(1) as f32, self.weight_sum.get_value(decay));
-        let weight = if weight_sum < INITIAL_PAYMENT_COUNT {
-            1.0
-        } else {
-            let typical_msat = f32::from_bits((self.logarithm_sum.get_value(decay) / weight_sum) as u32);
-            (f64::from(amount_msat / typical_msat) / FULL_WEIGHT_SHARE).min(1.0)
-        };
+        let (weight, amount_msat) = (self.compute_weight(amount_msat, decay), amount_msat.max(1) as f32);
         self.weight_sum.add_value(decay, weight);
         self.logarithm_sum.add_value(decay, weight * f64::from(amount_msat.to_bits()));
         weight

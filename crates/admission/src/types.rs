@@ -32,7 +32,11 @@ pub struct Request {
     pub base_fee_msat: u64,
     pub fee_rate_ppm: u32,
     pub remaining_ticks: u64,
+    /// The ticks until the HTLC's slot is free at the latest. At most `remaining_ticks`.
+    pub max_hold_ticks: u64,
     pub tick_ms: u64,
+    /// An HTLC that can hold its slot for longer is long.
+    pub short_hold_ms: u64,
     pub is_endorsed: bool,
     pub headroom: Headroom,
     /// The outgoing channel's slot limit.
@@ -121,6 +125,7 @@ pub(crate) enum Charge {
 impl Grant {
     /// Returns a grant in the general bucket that passes both signals through.
     pub(crate) fn from_request(request: &Request) -> Self {
+        let is_long = request.max_hold_ticks.saturating_mul(request.tick_ms) > request.short_hold_ms;
         Self {
             is_endorsed: request.is_endorsed,
             headroom: request.headroom,
@@ -133,7 +138,7 @@ impl Grant {
             balance_msat: request.balance_msat as f32,
             added_at_ms: request.now_ms,
             rank_classes: RankClasses::default(),
-            excess: Excess::default(),
+            excess: Excess { is_long, ..Excess::default() },
             charge: Charge::None,
         }
     }

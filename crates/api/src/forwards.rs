@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_admission::{Bucket, Refusal};
-use sablewire_proto::{Msat, NodeId, Scid, Tick, Timestamp, onion::FailureCode};
+use sablewire_proto::{Msat, NodeId, Scid, Tick, Timestamp, onion::FailureCode, prepayment::Quote};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -64,11 +64,30 @@ pub enum ForwardError {
         "claim deadline {claim_deadline} is within the claim margin of tick {tick}, or after the outgoing expiry {expiry}"
     )]
     DeadlineOutOfRange { claim_deadline: Tick, tick: Tick, expiry: Tick } = 19,
+    #[error(
+        "the outgoing channel is congested, and prepayment {offered_msat} msat is below the required {required_msat} msat"
+    )]
+    PrepaymentRequired { offered_msat: Msat, required_msat: Msat, min_prepayment_msat: Msat } = 20,
+    #[error(
+        "the HTLC could hold a slot for {hold_ms} ms, and {long_count} of the {limit} slots for holds over \
+         {short_hold_ms} ms are in use"
+    )]
+    LongHoldLimit { hold_ms: u64, short_hold_ms: u64, long_count: u32, limit: u32, min_prepayment_msat: Msat } = 21,
     #[error("the outgoing peer is stalled or slow, and the sender has asked to avoid such a peer")]
     PeerSlow = 24,
 }
 
 impl ForwardError {
+    /// Returns the terms on which the node would have forwarded the HTLC, if it tells them to the sender.
+    pub fn to_quote(&self) -> Option<Quote> {
+        let (min_prepayment, requires_short_hold) = match *self {
+            Self::PrepaymentRequired { min_prepayment_msat, .. } => (min_prepayment_msat, false),
+            Self::LongHoldLimit { min_prepayment_msat, .. } => (min_prepayment_msat, true),
+            _ => return None,
+        };
+        Some(Quote { min_prepayment, requires_short_hold })
+    }
+
     /// The code that the sender sees.
     pub fn failure_code(&self) -> FailureCode {
         match self {
@@ -80,6 +99,7 @@ impl ForwardError {
             Self::PeerSlow => FailureCode::PeerSlow,
             Self::AmountOutOfRange { .. } => FailureCode::AmountOutOfRange,
             Self::FeeInsufficient { .. } | Self::UpfrontFeeInsufficient { .. } => FailureCode::FeeInsufficient,
+            Self::PrepaymentRequired { .. } | Self::LongHoldLimit { .. } => FailureCode::PrepaymentRequired,
             Self::ExpiryOutOfRange { .. } => FailureCode::ExpiryOutOfRange,
             Self::DeadlineOutOfRange { .. } => FailureCode::DeadlineTooSoon,
             Self::InsufficientBalance { .. } | Self::BalanceHeld { .. } => FailureCode::InsufficientBalance,

@@ -33,6 +33,8 @@ pub fn get_rule_name(error: &ForwardError) -> &'static str {
         ForwardError::SettlesOverdue { .. } => "settles_overdue",
         ForwardError::PeerLimitExceeded { .. } => "peer_limit_reached",
         ForwardError::AddNotReceived => "add_not_received",
+        ForwardError::PrepaymentRequired { .. } => "prepayment_required",
+        ForwardError::LongHoldLimit { .. } => "long_hold_limit",
         ForwardError::Admission(refusal) => refusal.rule.name(),
     }
 }
@@ -93,6 +95,13 @@ fn describe_remedy(error: &ForwardError) -> String {
         ForwardError::PeerLimitExceeded { ref limit_name, required, .. } => {
             format!("a {limit_name} of at least {required}, set with `sablewire limitpeer`")
         }
+        ForwardError::PrepaymentRequired { offered_msat, required_msat, .. } => format!(
+            "{} msat more upfront fee, which is deducted from the success fee; the sender has received that quote",
+            required_msat.saturating_sub(offered_msat)
+        ),
+        ForwardError::LongHoldLimit { short_hold_ms, .. } => format!(
+            "a claim deadline or an expiry within {short_hold_ms} ms, or a sender that holds fewer HTLCs for its reputation"
+        ),
         ForwardError::Admission(refusal) => refusal.describe_remedy(),
     }
 }

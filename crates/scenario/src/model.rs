@@ -26,6 +26,8 @@ pub struct Scenario {
     pub omitted_rows_end_ms: u64,
     pub faults: Vec<Fault>,
     pub attackers: Vec<NodeIndex>,
+    /// The attackers' nodes pay no prepayments.
+    pub attackers_decline_quotes: bool,
     pub target_channels: Vec<Scid>,
     pub phases: Vec<Phase>,
     pub placement: Placement,

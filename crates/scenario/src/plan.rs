@@ -21,6 +21,7 @@ pub struct NetworkPlan {
     pub node_ids: Vec<NodeId>,
     /// Attackers apply no admission policy.
     pub node_policies: Vec<PolicyKind>,
+    pub pays_quotes: Vec<bool>,
     pub genesis: Genesis,
 }
 
@@ -61,7 +62,9 @@ impl NetworkPlan {
         let accounts =
             node_ids.iter().map(|&node_id| GenesisAccount { node_id, balance_msat: INITIAL_ACCOUNT_BALANCE }).collect();
         let mut node_policies = vec![policy; aliases.len()];
+        let mut pays_quotes = vec![true; aliases.len()];
         for &attacker in &scenario.attackers {
+            pays_quotes[attacker as usize] = !scenario.attackers_decline_quotes;
             node_policies[attacker as usize] = if has_upfront_fees { PolicyKind::UpfrontOnly } else { policy };
         }
         Self {
@@ -69,6 +72,7 @@ impl NetworkPlan {
             node_seeds,
             node_ids,
             node_policies,
+            pays_quotes,
             genesis: Genesis { accounts, nodes, channels },
         }
     }

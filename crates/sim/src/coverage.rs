@@ -31,6 +31,8 @@ define_situations! {
     MissedDeadline => "attempts that missed a claim deadline",
     AcceptedRetry => "retries that replaced an accepted HTLC",
     ParallelForward => "forwards on a parallel channel",
+    Quote => "quotes",
+    PrepaidForward => "settled forwards with a prepayment",
     SwapLeg => "swaps whose second leg was requested",
     CompletedSwap => "swaps with both legs paid",
     ForwardedSwap => "of those, with a forwarded second leg",

@@ -8,10 +8,13 @@
 //! it and the congested channel. A forged price also needs the reputation of its sender.
 
 mod decision;
+mod prepayment;
 mod pricing;
 mod scoring;
 
 pub(crate) use decision::{evaluate_forward, grant_own_payment};
+pub(crate) use prepayment::{CreditDebts, check_prepayment};
+pub use prepayment::{PrepaymentRefusal, PrepaymentTerms};
 pub(crate) use pricing::LONG_EXPIRY_TICKS;
 pub(crate) use scoring::{
     ENDORSEMENT_RISK, compute_allowance, compute_grace_difference_ms, count_payments, record_demand, record_receipt,

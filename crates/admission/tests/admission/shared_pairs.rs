@@ -1,6 +1,7 @@
 //! Attacks on the accounts of honest forwarders that a customer shares with the attacker.
 
 mod known_issues;
+mod repeated_jams;
 
 use sablewire_admission::*;
 

@@ -14,6 +14,8 @@ pub fn build_request() -> Request {
         base_fee_msat: 1000,
         fee_rate_ppm: 0,
         remaining_ticks: 200,
+        max_hold_ticks: 8,
+        short_hold_ms: 14_000,
         tick_ms: 25,
         is_endorsed: true,
         headroom: Headroom::UNLIMITED,

@@ -5,6 +5,7 @@ mod availability;
 mod conservation;
 mod context;
 mod limits;
+mod prepayments;
 mod resolution;
 mod timeouts;
 mod upfront_fees;

@@ -5,7 +5,7 @@ use sablewire_admission::PolicyKind;
 use sablewire_proto::Msat;
 use sablewire_scenario::FaultTarget;
 
-use super::{Context, Violations, widen};
+use super::{Context, Violations, prepayments::check_prepayments, widen};
 
 pub(super) fn check_upfront_fees(context: &Context, violations: &mut Violations) -> String {
     let has_upfront_fees = context.records.run.policy != PolicyKind::None;
@@ -36,6 +36,7 @@ pub(super) fn check_upfront_fees(context: &Context, violations: &mut Violations)
         .sum();
     context.check_fee_sums("upfront", paid_msat, earned_msat, violations);
     check_no_refund(context, violations);
+    check_prepayments(context, violations);
     format!("senders paid {paid_msat} msat for {attempt_count} attempts, and nodes recorded {earned_msat} msat")
 }
 

@@ -38,6 +38,8 @@ struct Manifest {
     hosts: Option<Spanned<String>>,
     #[serde(default)]
     attackers: Vec<Spanned<String>>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    attackers_decline_quotes: bool,
     #[serde(default)]
     target_channels: Vec<Spanned<u64>>,
     #[serde(default)]
@@ -173,7 +175,7 @@ impl Scenario {
             None => Vec::new(),
         };
         let file = PaymentFile { path: resolve_path("payments", &manifest.payments)?, max_time_ms };
-        let (Manifest { name, seed, .. }, payments) = (manifest, Vec::new());
+        let (Manifest { name, seed, attackers_decline_quotes, .. }, payments) = (manifest, Vec::new());
         Ok((
             Self {
                 name,
@@ -184,6 +186,7 @@ impl Scenario {
                 omitted_rows_end_ms: 0,
                 faults,
                 attackers,
+                attackers_decline_quotes,
                 target_channels,
                 phases,
                 placement,
@@ -224,6 +227,7 @@ impl Scenario {
             round_trip_ms: regions.as_ref().map(|regions| add_empty_span(regions.round_trip_ms.clone())),
             hosts: hosts.as_ref().map(|_| add_empty_span("hosts.csv".into())),
             attackers: self.attackers.iter().map(format_alias).collect(),
+            attackers_decline_quotes: self.attackers_decline_quotes,
             target_channels: self.target_channels.iter().map(|scid| add_empty_span(scid.0)).collect(),
             phase: self.phases.iter().map(build_entry).collect(),
         };

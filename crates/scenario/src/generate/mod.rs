@@ -71,6 +71,7 @@ pub fn generate_scenario(parameters: &Parameters) -> Result<Scenario, GenerateEr
         omitted_rows_end_ms: 0,
         faults: Vec::new(),
         attackers: targets.iter().flat_map(attacks::Target::list_attackers).collect(),
+        attackers_decline_quotes: false,
         target_channels: targets.iter().map(|target| target.scid).collect(),
         phases: phases.filter(|phase| phase.duration_ms > 0).collect(),
         placement: Placement { regions, ..Placement::default() },

@@ -58,6 +58,8 @@ impl World {
         });
         self.count_splices().into_iter().for_each(|(situation, count)| coverage.add(situation, count as u64));
         for (situation, count) in [
+            (Situation::Quote, self.refusals.iter().filter(|(_, error)| error.to_quote().is_some()).count()),
+            (Situation::PrepaidForward, checker.count_prepaid_forwards(self)),
             (Situation::ParallelForward, parallel_forwards.count()),
             (Situation::MissedDeadline, missed_attempts.count()),
             (

@@ -70,6 +70,7 @@ impl Checker {
         self.check_splices(world)?;
         self.record_late_settles(world)?;
         self.check_circuits(world)?;
+        self.check_prepayments(world)?;
         self.check_swaps()?;
         self.check_payment_sums(world)?;
         self.check_payment_statuses(world)?;

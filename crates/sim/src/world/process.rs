@@ -254,6 +254,7 @@ impl World {
         let announcement = self.plan.genesis.nodes[host.node as usize].clone();
         let mut config = self.config.switch.clone();
         config.admission.policy = self.plan.node_policies[host.node as usize];
+        config.pays_quotes &= self.plan.pays_quotes[host.node as usize];
         Environment {
             identity: Identity {
                 network_id: self.network_id,

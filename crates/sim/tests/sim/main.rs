@@ -40,6 +40,7 @@ mod parallel_channels;
 mod payment_flow;
 mod peer_input;
 mod planted_bugs;
+mod prepayments;
 mod published_settings;
 mod random_peers;
 mod rare_situations;

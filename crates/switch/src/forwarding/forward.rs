@@ -5,7 +5,7 @@ use sablewire_api::ForwardError;
 use sablewire_proto::{
     CircuitTag, MAX_EXPIRY_TICKS, Scid, Tick,
     lock::LockKind,
-    onion::{HopPayload, PeeledOnion},
+    onion::{FailurePacket, HopPayload, PeeledOnion},
     proof::HashLock,
     wire::{Add, AddRouting},
 };
@@ -93,8 +93,8 @@ impl Switch {
         Ok(self.add_outgoing(Source::Payment { index }, Some(grant), offer))
     }
 
-    /// Occupies a slot for `offer`, which is an own payment if `incoming_scid` is `None`.
-    pub(super) fn admit_htlc(&mut self, incoming_scid: Option<Scid>, offer: &Offer) -> Result<Grant, ForwardError> {
+    /// Occupies a slot for `offer`, which is an own payment if `incoming_key` is `None`.
+    pub(super) fn admit_htlc(&mut self, incoming_key: Option<HtlcKey>, offer: &Offer) -> Result<Grant, ForwardError> {
         let scid = offer.scid;
         let link =
             self.state.links.find(scid).filter(|link| link.is_in_service()).ok_or(ForwardError::UnknownChannel)?;
@@ -106,7 +106,7 @@ impl Switch {
         }
         let Self { context, state, .. } = self;
         let input = AdmissionInput { context, links: &state.links, circuits: &state.circuits };
-        state.admission_control.admit_offer(input, incoming_scid, offer)
+        state.admission_control.admit_offer(input, incoming_key, offer)
     }
 
     /// Stages the add of an admitted `offer`. Only a carrier has no source.
@@ -139,9 +139,12 @@ impl Switch {
     }
 
     fn refuse_forward(&mut self, key: HtlcKey, outgoing_scid: Option<Scid>, error: ForwardError) {
-        let code = self.select_failure_code(key.scid, &error);
+        let (code, quote) = (self.select_failure_code(key.scid, &error), error.to_quote());
         self.book_refusal(key, outgoing_scid, error);
-        self.fail_incoming_with_code(key, code);
+        match quote.zip(self.state.circuits.get_incoming(key).and_then(|incoming| incoming.secret)) {
+            Some((quote, secret)) => self.fail_incoming(key, FailurePacket::from_quote(&secret, quote)),
+            None => self.fail_incoming_with_code(key, code),
+        }
     }
 
     fn try_forward(&mut self, key: HtlcKey, mut offer: Offer) -> Result<(), ForwardError> {
@@ -150,7 +153,7 @@ impl Switch {
             self.state.admission_control.check_forward(self.build_admission_input(), key.scid, incoming, &offer)?;
         let (passed_fee, lock_kind) = (offer.upfront_fee, offer.lock.hash.kind());
         let grant = self
-            .admit_htlc(Some(key.scid), &offer)
+            .admit_htlc(Some(key), &offer)
             .or_else(|error| self.admit_on_parallel_channel(key, &mut offer, error))?;
         let outgoing_key = self.add_outgoing(Source::Forward(key), Some(grant), offer);
         if lock_kind == LockKind::Plain {

@@ -277,7 +277,7 @@ impl Switch {
         }
     }
 
-    fn fail_incoming(&mut self, key: HtlcKey, packet: FailurePacket) {
+    pub(super) fn fail_incoming(&mut self, key: HtlcKey, packet: FailurePacket) {
         // A lost period may have fulfilled the HTLC. Its removal then shows the outcome.
         if !self.state.recovery.is_channel_stale(key.scid) {
             self.book_upfront_fee(key);

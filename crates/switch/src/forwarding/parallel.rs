@@ -30,21 +30,33 @@ impl Switch {
         offer: &mut Offer,
         mut error: ForwardError,
     ) -> Result<Grant, ForwardError> {
-        use FailureCode::{AmountOutOfRange, ChannelCongested, InsufficientBalance, PeerUnavailable, UnknownChannel};
+        use FailureCode::{
+            AmountOutOfRange, ChannelCongested, InsufficientBalance, PeerUnavailable, PrepaymentRequired,
+            UnknownChannel,
+        };
         if !matches!(
             error.failure_code(),
-            AmountOutOfRange | ChannelCongested | InsufficientBalance | PeerUnavailable | UnknownChannel
+            AmountOutOfRange
+                | ChannelCongested
+                | InsufficientBalance
+                | PeerUnavailable
+                | PrepaymentRequired
+                | UnknownChannel
         ) {
             return Err(error);
         }
         for scid in self.list_substitutes(key, offer) {
-            match self.admit_htlc(Some(key.scid), &Offer { scid, ..offer.clone() }) {
+            match self.admit_htlc(Some(key), &Offer { scid, ..offer.clone() }) {
                 Ok(grant) => {
                     offer.scid = scid;
                     return Ok(grant);
                 }
                 // The sender takes a lack of balance for that of all parallel channels.
                 Err(other_error) if error.failure_code() == InsufficientBalance => error = other_error,
+                // A quote applies to all parallel channels too.
+                Err(other_error) if error.to_quote().is_none() && other_error.to_quote().is_some() => {
+                    error = other_error
+                }
                 Err(_) => {}
             }
         }

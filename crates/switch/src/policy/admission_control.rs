@@ -10,20 +10,22 @@ use sablewire_admission::{
 use sablewire_api::{ForwardError, NEW_PEER_LIMIT_PREFIX, PeerLimits};
 use sablewire_proto::{
     MAX_EXPIRY_TICKS, MAX_PROOF_HTLC_COUNT, MAX_SLOT_COUNT, Msat, NodeId, Scid, Tick, graph::ChannelPolicy,
+    prepayment::compute_short_hold_ms,
 };
 
 use crate::{
     channel::{Link, LinkTable},
-    forwarding::{CircuitMap, Counters, IncomingHtlc, MIN_EXPIRY_TICKS, Offer, Usage},
-    policy::{HoldCache, ReplayFilter, ReplayTag},
+    forwarding::{CircuitMap, Counters, HtlcKey, IncomingHtlc, MIN_EXPIRY_TICKS, Offer, Usage},
+    policy::{
+        HoldCache, ReplayFilter, ReplayTag,
+        prepayments::{measure_prepayment, require_prepayment},
+    },
     resolution::is_deadline_out_of_range,
     runtime::{Context, clear_buffer},
 };
 
 /// The entries of a proof that only HTLCs of a low rank may take, so that withheld settles cannot fill it.
 const RESERVED_PROOF_HTLC_COUNT: u32 = 2048;
-/// How far ahead of this node a sender's estimate of the tick may be when it computes the upfront fee.
-const CLOCK_TOLERANCE_TICKS: u64 = 60;
 
 /// The driver's measure of its backlog. Resolutions and deadlines are handled at every level.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -187,13 +189,14 @@ impl AdmissionControl {
         Ok(replay_key)
     }
 
-    /// Admits `offer`, which is an own payment if `incoming_scid` is `None`, and occupies its slot.
+    /// Admits `offer`, which is an own payment if `incoming_key` is `None`, and occupies its slot.
     pub fn admit_offer(
         &mut self,
         input: AdmissionInput,
-        incoming_scid: Option<Scid>,
+        incoming_key: Option<HtlcKey>,
         offer: &Offer,
     ) -> Result<Grant, ForwardError> {
+        let incoming_scid = incoming_key.map(|key| key.scid);
         let (link, counters) = (input.links.get(offer.scid), input.circuits.get_counters(offer.scid));
         let usage = counters.outgoing;
         check_outgoing_limits(input.context, link, usage, offer)
@@ -205,10 +208,13 @@ impl AdmissionControl {
             self.check_new_peer_limits(input, incoming_scid, offer)?;
         }
         let request = build_request(input, incoming_scid.map(|scid| input.links.get(scid)), link, usage, offer);
-        let grant = self.admission.evaluate(&request).map_err(ForwardError::Admission)?;
+        let mut grant = self.admission.evaluate(&request).map_err(ForwardError::Admission)?;
         check_unsettled_htlcs(link, counters, offer.amount, &grant)?;
         if self.load == Load::Saturated || (self.load == Load::High && !grant.is_endorsed) {
             return Err(ForwardError::Overloaded);
+        }
+        if let Some(key) = incoming_key {
+            require_prepayment(&self.admission, input, key, offer, &request, &mut grant)?;
         }
         self.admission.occupy(&grant);
         Ok(grant)
@@ -293,18 +299,13 @@ fn check_fees_and_expiry(
         let (claim_deadline, tick, expiry) = (deadline.to_tick(), context.tick(), offer.lock.expiry);
         return Err(ForwardError::DeadlineOutOfRange { claim_deadline, tick, expiry });
     }
-    let required_msat = offer.amount.saturating_add(policy.compute_success_fee(offer.amount));
+    let prepayment = measure_prepayment(context, policy, incoming, offer);
+    let success_fee = policy.deduct_prepayment(offer.amount, prepayment.clone().unwrap_or_default());
+    let required_msat = offer.amount.saturating_add(success_fee);
     if incoming.htlc.amount < required_msat {
         return Err(ForwardError::FeeInsufficient { offered_msat: incoming.htlc.amount, required_msat });
     }
-    let remaining_ticks =
-        offer.lock.expiry.ticks_since(context.estimate_latest_tick()).saturating_sub(CLOCK_TOLERANCE_TICKS);
-    let required_msat = offer.upfront_fee.saturating_add(policy.compute_upfront_fee(offer.amount, remaining_ticks));
-    let offered_msat = incoming.unbooked_fee.unwrap_or_default();
-    if offered_msat < required_msat {
-        return Err(ForwardError::UpfrontFeeInsufficient { offered_msat, required_msat });
-    }
-    Ok(())
+    prepayment.map(drop)
 }
 
 fn check_outgoing_limits(context: &Context, link: &Link, usage: Usage, offer: &Offer) -> Result<(), ForwardError> {
@@ -378,7 +379,9 @@ fn build_request(
         base_fee_msat: policy.base_fee_msat.0,
         fee_rate_ppm: policy.fee_rate_ppm,
         remaining_ticks: offer.lock.expiry.ticks_since(context.estimate_latest_tick()),
+        max_hold_ticks: offer.lock.deadline().ticks_since(context.estimate_latest_tick()),
         tick_ms: context.ticks.tick_ms,
+        short_hold_ms: compute_short_hold_ms(context.ticks.tick_ms),
         is_endorsed: offer.routing.is_endorsed,
         headroom: Headroom(offer.routing.headroom),
         slot_limit: link.slot_limit(),

@@ -4,6 +4,7 @@ mod admission_control;
 mod commands;
 mod feedback;
 mod holds;
+mod prepayments;
 mod refusals;
 mod replay;
 

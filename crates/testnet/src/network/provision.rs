@@ -251,6 +251,7 @@ impl Provisioner<'_> {
             crate::run::choose_trace_interval(self.rows.row_count).filter(|_| self.rows.row_count > 0);
         config.history.max_size_mib = size.history_size_mib;
         config.switch.admission.policy = self.plan.node_policies[node as usize];
+        config.switch.pays_quotes &= self.plan.pays_quotes[node as usize];
         // Every invoice can be open at once, and a fault can cause a second invoice for a row.
         config.switch.history_limit = config.switch.history_limit.max(2 * size.row_count);
         for limit_mib in [&mut config.switch.max_paid_results_mib, &mut config.switch.max_unpaid_results_mib] {

@@ -1,0 +1,133 @@
+//! What an HTLC in the reserve must prepay, the credit that replaces that, and the limit on long HTLCs.
+
+use foldhash::HashMap;
+
+use super::{decision::describe_channel, scoring::NOMINAL_FEE_MSAT};
+use crate::{
+    config::AdmissionConfig,
+    context::Context,
+    decay::{Decay, DecayingSum},
+    excess::CreditLock,
+    reputation::{Reputation, prune_lower_half},
+    types::{Grant, Pair, Request, Resolution},
+};
+
+/// A forwarder accepts this part of the slot prepayment that it quotes, so that a quote stays valid while the fee drifts.
+const QUOTE_TOLERANCE: f64 = 0.75;
+/// A pair earns this part of a typical fee as credit for each payment of its reputation.
+const CREDIT_SHARE: f64 = 0.03;
+/// The most credit that a pair can save, in typical fees.
+const MAX_CREDIT: f64 = 32.0;
+/// The reserve is open to long HTLCs while they hold less than this part of the slots, or less than `MIN_LONG_COUNT`.
+const LONG_SHARE: f64 = 0.5;
+const MIN_LONG_COUNT: f64 = 64.0;
+/// Beyond that, long HTLCs of a low rank may hold this part of the slots in the reserve.
+const PROTECTED_LONG_SHARE: f64 = 0.2;
+/// The highest such rank while that part is empty. It excludes a sender without history.
+const MAX_PROTECTED_RANK: f64 = 2048.0;
+
+/// What a forward has prepaid, and what the channel's advertised fees allow.
+#[derive(Clone, Copy, Debug)]
+pub struct PrepaymentTerms {
+    /// The part of the upfront fee beyond the required one.
+    pub prepaid_msat: u64,
+    /// The prepayment for the HTLC's amount.
+    pub required_msat: u64,
+    /// The highest minimum that senders accept in a quote.
+    pub max_slot_prepayment_msat: u64,
+}
+
+/// Why an HTLC with a [`Grant`] is refused. `min_prepayment_msat` is the minimum to quote, which is 0 unless slots are scarce.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PrepaymentRefusal {
+    Unpaid {
+        required_msat: u64,
+        min_prepayment_msat: u64,
+    },
+    /// The HTLC is long, and `long_count` such HTLCs are pending.
+    LongHold {
+        long_count: u32,
+        limit: u32,
+        min_prepayment_msat: u64,
+    },
+}
+
+/// The credit that each pair has used up, in typical fees. It is not stored, so a restart forgives it.
+#[derive(Default)]
+pub(crate) struct CreditDebts(HashMap<Pair, DecayingSum>);
+
+impl CreditDebts {
+    /// Returns the pair's credit, and its debt once the credit beyond `MAX_CREDIT` is written off.
+    fn compute_credit(&self, reputation: &Reputation, pair: Pair, decay: Decay) -> (f64, f64) {
+        let earned = CREDIT_SHARE * reputation.get_pair_fees_msat(pair, decay) / NOMINAL_FEE_MSAT;
+        let debt = self.0.get(&pair).map_or(0.0, |debt| debt.get_value(decay)).max(earned - MAX_CREDIT);
+        (earned - debt, debt)
+    }
+
+    /// Charges the part of its longest hold for which `grant` was pending. Only a fulfill within the resolution period is free.
+    pub fn record_resolution(
+        &mut self,
+        config: &AdmissionConfig,
+        reputation: &Reputation,
+        grant: &Grant,
+        pair: Pair,
+        resolution: &Resolution,
+        decay: Decay,
+    ) {
+        let Some(CreditLock { amount, max_hold_ms }) = grant.excess.credit_lock else { return };
+        if resolution.is_fulfilled && config.count_periods(resolution.hold_ms) <= 1.0 {
+            return;
+        }
+        let (_, debt) = self.compute_credit(reputation, pair, decay);
+        let forfeit = f64::from(amount) * (resolution.hold_ms as f64 / f64::from(max_hold_ms)).min(1.0);
+        self.0.entry(pair).or_default().update_value(decay, |_| debt + forfeit);
+        prune_lower_half(&mut self.0, |debt| debt.get_value(decay));
+    }
+}
+
+/// Returns the credit that `grant` locks in place of a prepayment, if any.
+pub(crate) fn check_prepayment(
+    context: Context,
+    debts: &CreditDebts,
+    request: &Request,
+    pair: Pair,
+    grant: &Grant,
+    terms: PrepaymentTerms,
+) -> Result<Option<CreditLock>, PrepaymentRefusal> {
+    let decay = context.config.build_decay(request.now_ms, grant.tick_ms);
+    let (score, rank) = (context.reputation.get_score(pair.1), grant.headroom.decode_rank());
+    let channel = describe_channel(context, request, &score, decay);
+    let [needs_slot, needs_liquidity] = channel.find_contested_resources(rank);
+    let needs_slot = needs_slot
+        && (channel.trust < 1.0 || channel.exposure.sum_usage().htlc_count >= context.config.min_prepaid_slot_count);
+    if !needs_slot && !needs_liquidity {
+        return Ok(None);
+    }
+    // A tiny HTLC has almost no fee, and takes a whole slot.
+    let typical_fee_msat = request.compute_fee_msat(context.reputation.typical_amount.get_amount_msat(decay));
+    let slot_prepayment_msat = ((typical_fee_msat / 2.0).ceil() as u64).min(terms.max_slot_prepayment_msat);
+    let min_prepayment_msat = if needs_slot { slot_prepayment_msat } else { 0 };
+
+    if needs_slot && grant.excess.is_long {
+        let (exposure, slot_limit) = (&channel.exposure, f64::from(request.slot_limit));
+        let limit = (LONG_SHARE * slot_limit).max(MIN_LONG_COUNT);
+        let free_share = 1.0 - exposure.long_reserve_count / (PROTECTED_LONG_SHARE * slot_limit);
+        if exposure.long_count >= limit && rank.slots > MAX_PROTECTED_RANK * free_share {
+            let (long_count, limit) = (exposure.long_count as u32, limit.ceil() as u32);
+            return Err(PrepaymentRefusal::LongHold { long_count, limit, min_prepayment_msat });
+        }
+    }
+    if terms.prepaid_msat >= terms.required_msat.max((QUOTE_TOLERANCE * min_prepayment_msat as f64) as u64) {
+        return Ok(None);
+    }
+    let required_msat = terms.required_msat.max(min_prepayment_msat);
+    // Long HTLCs have a limit for slots. For liquidity they have none, and a withheld settle locks it until the expiry.
+    let max_hold_ticks = if needs_liquidity { request.remaining_ticks } else { 0 };
+    let max_hold_ms = max_hold_ticks.saturating_mul(request.tick_ms).max(request.short_hold_ms).max(1) as f64;
+    let amount = required_msat as f64 / typical_fee_msat * max_hold_ms / request.short_hold_ms.max(1) as f64;
+    let (credit, _) = debts.compute_credit(context.reputation, pair, decay);
+    if amount <= credit - context.occupancy.pairs.get_exposure(pair).locked_credit {
+        return Ok(Some(CreditLock { amount: amount as f32, max_hold_ms: max_hold_ms as f32 }));
+    }
+    Err(PrepaymentRefusal::Unpaid { required_msat, min_prepayment_msat })
+}

@@ -1,0 +1,208 @@
+//! Quotes and prepayments. The forwarder Q has a congested channel to R, and the senders' other routes are longer.
+
+use sablewire_admission::PolicyKind;
+use sablewire_api::{ForwardError, HoldAction, PaymentOptions, PaymentStatus, PaymentView};
+use sablewire_proto::{
+    Msat, Tick,
+    onion::{FailureCode, FailurePacket},
+    prepayment::Quote,
+    wire::PeerMessage,
+};
+use sablewire_scenario::{FaultAction, NodeIndex};
+use sablewire_sim::{Payload, World, WorldConfig};
+
+use crate::support::*;
+
+const SENDER: NodeIndex = 0;
+const UPSTREAM: NodeIndex = 1;
+const Q: NodeIndex = 2;
+const R: NodeIndex = 3;
+const JAMMER: NodeIndex = 4;
+const DETOUR: NodeIndex = 5;
+const PATH: [NodeIndex; 4] = [SENDER, UPSTREAM, Q, R];
+/// Of each forwarder, for `AMOUNT`.
+const SUCCESS_FEE: Msat = Msat(1100);
+const UPFRONT_FEE: Msat = Msat(11);
+const PREPAYMENT: Msat = Msat(550);
+/// 1% of 483 slots.
+const GENERAL_SLOT_COUNT: usize = 5;
+
+fn start_congested_network(has_detour: bool, configure: impl FnOnce(&mut WorldConfig)) -> World {
+    let ends = [[SENDER, UPSTREAM], [UPSTREAM, Q], [Q, R], [JAMMER, Q]];
+    let detour = [[UPSTREAM, DETOUR], [DETOUR, DETOUR + 1], [DETOUR + 1, R]];
+    let mut world = start_network(&[&ends[..], if has_detour { &detour } else { &[] }].concat(), |config| {
+        let admission = &mut config.switch.admission;
+        (admission.policy, admission.general_slot_percent, admission.burst_percent) = (PolicyKind::Headroom, 1, 1);
+        admission.min_prepaid_slot_count = 0;
+        configure(config);
+    });
+    for _ in 0..GENERAL_SLOT_COUNT {
+        let invoice = create_invoice(&mut world, R, build_request(HoldAction::Wait, 0));
+        pay_invoice(&mut world, &[JAMMER, Q, R], &invoice, Some(Tick(2000)));
+    }
+    world.run_for(100);
+    world
+}
+
+fn complete_payment(world: &mut World, options: PaymentOptions, action: HoldAction, hold_ms: u64) -> PaymentView {
+    let invoice = create_invoice(world, R, build_request(action, hold_ms));
+    let payment_hash = invoice.payment_hash;
+    world.execute_command(SENDER, |switch| switch.send_payment(invoice, options).unwrap());
+    wait_until(world, |world| get_status(world, SENDER, payment_hash) != PaymentStatus::Pending);
+    world.find_switch(SENDER).unwrap().find_payment_by_hash(&payment_hash).unwrap()
+}
+
+fn pay_on_path(world: &mut World) -> PaymentView {
+    complete_payment(world, build_options(world, &PATH, None), HoldAction::Settle, 0)
+}
+
+fn summarize_result(view: &PaymentView) -> (PaymentStatus, u32, Option<&str>) {
+    (view.status, view.attempt_count, view.failure_reason.as_deref())
+}
+
+/// Makes Q refuse every HTLC of the sender, with the failure that `select_quote` gives for its upfront fee.
+fn corrupt_forwarder(world: &mut World, select_quote: impl Fn(Msat) -> Option<Quote> + 'static) {
+    let (keyring, mut packets) = (world.get_keyring(Q), Vec::new());
+    world.set_interceptor(move |_, envelope| {
+        match (envelope.source, envelope.target, &mut envelope.payload) {
+            (UPSTREAM, Q, Payload::Peer(PeerMessage::Update(update))) => {
+                for (add, routing) in update.delta.adds.iter().zip(&mut update.routing) {
+                    let secret = routing.onion.peel(&keyring, &add.htlc.lock.hash).unwrap().secret;
+                    packets.push(select_quote(add.upfront_fee).map_or_else(
+                        || FailurePacket::new(&secret, FailureCode::ChannelCongested),
+                        |quote| FailurePacket::from_quote(&secret, quote),
+                    ));
+                    routing.headroom = [0; 4];
+                }
+            }
+            (Q, UPSTREAM, Payload::Peer(PeerMessage::Release { failures, .. })) => {
+                failures.iter_mut().for_each(|(_, packet)| *packet = packets.remove(0));
+            }
+            _ => {}
+        }
+        true
+    });
+}
+
+#[test]
+fn given_route_is_repeated_with_the_prepayment_which_later_payments_remember() {
+    let mut world = start_congested_network(false, |_| {});
+    let [first, second] = [(); 2].map(|()| pay_on_path(&mut world));
+    assert_eq!(summarize_result(&first), (PaymentStatus::Settled, 2, None));
+    assert!(matches!(world.refusals[..], [(Q, ForwardError::PrepaymentRequired { required_msat: PREPAYMENT, .. })]));
+    assert_eq!(summarize_result(&second), (PaymentStatus::Settled, 1, None));
+    assert_eq!(second.upfront_fee_msat, PREPAYMENT + UPFRONT_FEE + UPFRONT_FEE);
+    assert_eq!(second.success_fee_msat, SUCCESS_FEE + SUCCESS_FEE - PREPAYMENT - Msat(PREPAYMENT.0 / 10));
+    // The discount exceeds the upfront fees of the quoted attempt.
+    assert!(first.success_fee_msat + first.upfront_fee_msat < Msat(2 * (SUCCESS_FEE + UPFRONT_FEE).0));
+    assert_promises(&mut world);
+}
+
+#[test]
+fn forwarder_before_a_prepaid_one_earns_more_by_forwarding_than_by_refusing() {
+    let mut world = start_congested_network(false, |_| {});
+    let mut policy = world.find_switch(UPSTREAM).unwrap().find_channel(BC).unwrap().policy;
+    (policy.base_fee_msat, policy.fee_rate_ppm) = (Msat(0), 0);
+    world.execute_command(UPSTREAM, |switch| switch.set_channel_policy(BC, policy).unwrap());
+    world.run_for(10_000);
+    assert_eq!(pay_on_path(&mut world).status, PaymentStatus::Settled);
+    let fee = get_totals(&world, UPSTREAM).success_fee_earned_msat;
+    assert!((PREPAYMENT + UPFRONT_FEE..SUCCESS_FEE).contains(&fee), "the success fee is {fee} msat");
+}
+
+#[test]
+fn quote_that_the_payment_may_not_pay_is_an_ordinary_refusal() {
+    let expected = (PaymentStatus::Failed, 1, Some("prepayment_required"));
+    let mut world = start_congested_network(false, |config| config.switch.pays_quotes = false);
+    assert_eq!(summarize_result(&pay_on_path(&mut world)), expected);
+    let mut world = start_congested_network(true, |config| config.switch.pays_quotes = false);
+    let view = complete_payment(&mut world, PaymentOptions::default(), HoldAction::Settle, 0);
+    assert_eq!((view.status, view.attempt_count, view.hop_count), (PaymentStatus::Settled, 2, 4));
+
+    let mut world = start_congested_network(false, |_| {});
+    let options = PaymentOptions { max_attempt_count: Some(1), ..build_options(&world, &PATH, None) };
+    assert_eq!(summarize_result(&complete_payment(&mut world, options, HoldAction::Settle, 0)), expected);
+}
+
+#[test]
+fn prepayment_stays_within_the_fee_limit_and_the_advertised_policy() {
+    // Q advertises 3,000 msat for the largest amount that may price a slot.
+    for (min_prepayment, fee_limit, is_paid) in [(1500, 5000, true), (1501, 5000, false), (1500, 2500, false)] {
+        let mut world = start_congested_network(false, |_| {});
+        corrupt_forwarder(&mut world, move |_| {
+            Some(Quote { min_prepayment: Msat(min_prepayment), ..Quote::default() })
+        });
+        let options = PaymentOptions { fee_limit_msat: Some(Msat(fee_limit)), ..PaymentOptions::default() };
+        let view = complete_payment(&mut world, options, HoldAction::Settle, 0);
+        // A second quote is never paid.
+        assert_eq!(
+            summarize_result(&view),
+            (PaymentStatus::Failed, 1 + u32::from(is_paid), Some("prepayment_required"))
+        );
+        assert_eq!(view.upfront_fee_msat.0 / 1500, u64::from(is_paid), "min_prepayment {min_prepayment}");
+    }
+}
+
+#[test]
+fn sender_avoids_a_forwarder_that_quotes_and_then_refuses() {
+    let mut world = start_congested_network(true, |_| {});
+    corrupt_forwarder(&mut world, |upfront_fee| (upfront_fee < PREPAYMENT).then(Quote::default));
+    let attempt_counts = [(); 3].map(|()| {
+        let view = complete_payment(&mut world, PaymentOptions::default(), HoldAction::Settle, 0);
+        assert_eq!(view.status, PaymentStatus::Settled);
+        // The penalty of an ordinary refusal ends after 10 s.
+        world.run_for(30_000);
+        view.attempt_count
+    });
+    assert_eq!(attempt_counts, [3, 1, 1]);
+}
+
+#[test]
+fn receiver_that_fails_slowly_gets_one_prepayment_in_ten_seconds() {
+    let mut world = start_congested_network(false, |_| {});
+    let start_payment = |world: &mut World| {
+        let paid_fees = get_totals(world, SENDER).upfront_fee_paid_msat;
+        send_payment(world, &PATH, HoldAction::Wait, 0);
+        world.run_for(2980);
+        get_totals(world, SENDER).upfront_fee_paid_msat - paid_fees >= PREPAYMENT
+    };
+    let prepaid = [(); 7].map(|()| start_payment(&mut world));
+    assert_eq!(prepaid, [true, true, false, false, false, true, false]);
+    world.run_for(10_000);
+    assert_eq!([(); 3].map(|()| pay_on_path(&mut world).status), [PaymentStatus::Settled; 3]);
+}
+
+#[test]
+fn prompt_rejections_do_not_stop_prepayments_to_a_receiver() {
+    let mut world = start_congested_network(false, |_| {});
+    for _ in 0..3 {
+        let options = build_options(&world, &PATH, None);
+        assert_eq!(complete_payment(&mut world, options, HoldAction::Fail, 0).status, PaymentStatus::Failed);
+        world.run_for(3000);
+    }
+    assert_eq!(pay_on_path(&mut world).status, PaymentStatus::Settled);
+}
+
+#[test]
+fn prepayment_is_credited_once_whichever_node_restarts() {
+    for (node, delay_ms) in combine_cases(PATH, 0..12) {
+        let mut world = start_congested_network(false, |_| {});
+        let invoice = create_invoice(&mut world, R, build_request(HoldAction::Settle, 5));
+        pay_with_retries(&mut world, SENDER, &invoice).unwrap();
+        world.run_for(delay_ms);
+        world.inject_fault(node, FaultAction::PowerLoss, 50);
+        assert_promises(&mut world);
+    }
+}
+
+#[test]
+fn swap_prepays_its_reservation_and_its_plain_lock() {
+    let mut world = start_congested_network(false, |_| {});
+    let invoice = create_swap_invoice(&mut world, R, HoldAction::Wait);
+    stage_plain_lock(&mut world, &PATH, &invoice, None);
+    world.run_for(100);
+    settle_swap_invoice(&mut world, R);
+    wait_for_status(&mut world, SENDER, invoice.payment_hash, PaymentStatus::Settled);
+    assert_eq!(get_totals(&world, SENDER).upfront_fee_paid_msat.0 / PREPAYMENT.0, 2);
+    assert_promises(&mut world);
+}

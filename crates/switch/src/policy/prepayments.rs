@@ -1,0 +1,72 @@
+//! Measures what a forward has prepaid, and turns a missing prepayment into a quote.
+
+use sablewire_admission::{Admission, Bucket, Grant, PrepaymentRefusal, PrepaymentTerms, Request};
+use sablewire_api::ForwardError;
+use sablewire_proto::{Msat, graph::ChannelPolicy, prepayment::MAX_SLOT_AMOUNT};
+
+use crate::{
+    forwarding::{HtlcKey, IncomingHtlc, Offer},
+    policy::AdmissionInput,
+    runtime::Context,
+};
+
+/// How far ahead of this node a sender's estimate of the tick may be when it computes the upfront fee.
+const CLOCK_TOLERANCE_TICKS: u64 = 60;
+
+/// Returns the part of the upfront fee of `incoming` beyond what `policy` requires for `offer`.
+pub(super) fn measure_prepayment(
+    context: &Context,
+    policy: &ChannelPolicy,
+    incoming: &IncomingHtlc,
+    offer: &Offer,
+) -> Result<Msat, ForwardError> {
+    let remaining_ticks =
+        offer.lock.expiry.ticks_since(context.estimate_latest_tick()).saturating_sub(CLOCK_TOLERANCE_TICKS);
+    let required_msat = offer.upfront_fee.saturating_add(policy.compute_upfront_fee(offer.amount, remaining_ticks));
+    let offered_msat = incoming.unbooked_fee.unwrap_or_default();
+    offered_msat.checked_sub(required_msat).ok_or(ForwardError::UpfrontFeeInsufficient { offered_msat, required_msat })
+}
+
+/// Refuses the forward of `key` with a quote unless it has prepaid what `grant` requires. A channel without upfront fees takes
+/// no prepayments either.
+pub(super) fn require_prepayment(
+    admission: &Admission,
+    input: AdmissionInput,
+    key: HtlcKey,
+    offer: &Offer,
+    request: &Request,
+    grant: &mut Grant,
+) -> Result<(), ForwardError> {
+    if grant.bucket == Bucket::General {
+        return Ok(());
+    }
+    let (context, info) = (input.context, input.links.get(offer.scid).info());
+    let incoming = input.circuits.get_incoming(key).expect("the HTLC is pending");
+    // The sender may still use an earlier policy, so the one that it comes closest to applies.
+    let previous_policies = info.previous_policies.iter().filter(|(_, grace_end)| context.now() < *grace_end);
+    let policies = previous_policies.map(|(policy, _)| policy).chain([&info.policy]);
+    let build_terms = |policy: &ChannelPolicy| {
+        Some(PrepaymentTerms {
+            prepaid_msat: measure_prepayment(context, policy, incoming, offer).ok()?.0,
+            required_msat: policy.compute_prepayment(offer.amount).0,
+            max_slot_prepayment_msat: policy.compute_prepayment(MAX_SLOT_AMOUNT).0,
+        })
+    };
+    let terms =
+        policies.filter_map(build_terms).min_by_key(|terms| terms.required_msat.saturating_sub(terms.prepaid_msat));
+    let Some(terms) = terms.filter(|_| info.policy.upfront_fee_ppm > 0) else { return Ok(()) };
+    admission.require_prepayment(request, terms, grant).map_err(|refusal| match refusal {
+        PrepaymentRefusal::Unpaid { required_msat, min_prepayment_msat } => ForwardError::PrepaymentRequired {
+            offered_msat: Msat(terms.prepaid_msat),
+            required_msat: Msat(required_msat),
+            min_prepayment_msat: Msat(min_prepayment_msat),
+        },
+        PrepaymentRefusal::LongHold { long_count, limit, min_prepayment_msat } => ForwardError::LongHoldLimit {
+            hold_ms: request.max_hold_ticks.saturating_mul(request.tick_ms),
+            short_hold_ms: request.short_hold_ms,
+            long_count,
+            limit,
+            min_prepayment_msat: Msat(min_prepayment_msat),
+        },
+    })
+}
