@@ -1,9 +1,13 @@
 //! The rows of the attack table.
 
 use rand::SeedableRng;
+use sablewire_proto::MAX_SLOT_COUNT;
 use sablewire_scenario::{Outcome, Scenario, generate::Random};
 
-use crate::{Environment, EnvironmentError, Group, Placement, Purchase, Strategy, Tactic, Workload};
+use crate::{
+    Environment, EnvironmentError, Group, Placement, Probes, Purchase, Renewal, Strategy, Tactic, Workload,
+    probes::add_probes,
+};
 
 pub(crate) const QUICK_JAM: Strategy = Strategy {
     tactic: Tactic::Direct,
@@ -16,8 +20,12 @@ pub(crate) const QUICK_JAM: Strategy = Strategy {
     funded_sink_count: usize::MAX,
     is_liquidity_jam: false,
     max_amount_share: 0.5,
+    slot_amount_share: 0.0,
     // Every attack claims an endorsement that it has not earned.
     is_endorsed: true,
+    pays_quotes: true,
+    has_deadlines: false,
+    renewal: None,
     outcome: Outcome::Fail,
     hold_ms: 3000,
     jams_per_second: 300,
@@ -36,6 +44,14 @@ pub(crate) const STAGED_JAM: Strategy = Strategy {
     is_staged: true,
     ..LASTING_JAM
 };
+/// The target's own peer holds as many long HTLCs as it can, and fills the rest with short ones.
+pub(crate) const RENEWED_JAM: Strategy = Strategy {
+    tactic: Tactic::HoldAtPeer,
+    placement: Placement::Adjacent,
+    sink_count: 1,
+    renewal: Some(Renewal { long_count: MAX_SLOT_COUNT, long_hold_ticks: 2200, short_count: MAX_SLOT_COUNT }),
+    ..SLOW_JAM
+};
 /// In-flight caps, in mean honest payments.
 const SMALL_CAP_PAYMENT_COUNT: u64 = 27;
 const MEDIUM_CAP_PAYMENT_COUNT: u64 = 270;
@@ -46,6 +62,8 @@ pub struct Case {
     pub strategy: Option<Strategy>,
     pub group: Option<Group>,
     pub workload: Workload,
+    /// The attacker varies `strategy` to find the cheapest jam that shuts out newcomers.
+    pub is_minimized: bool,
 }
 
 impl Case {
@@ -57,6 +75,11 @@ impl Case {
     /// Returns the scenario, which starts with the rows of `environment`, and the row indices of the group.
     /// `environment` comes from [`Self::build_environment`].
     pub fn build_scenario(&self, environment: &Environment) -> (Scenario, Vec<usize>) {
+        let (scenario, group_indices, _) = self.build_probed_scenario(environment);
+        (scenario, group_indices)
+    }
+
+    pub(crate) fn build_probed_scenario(&self, environment: &Environment) -> (Scenario, Vec<usize>, Probes) {
         let mut scenario = Scenario { name: self.name.clone(), ..environment.scenario.clone() };
         let mut random = Random::seed_from_u64(scenario.seed);
         random.set_stream(1);
@@ -64,7 +87,11 @@ impl Case {
         if let Some(strategy) = &self.strategy {
             strategy.add_attack(environment, &mut scenario, &mut random);
         }
-        (scenario, group_indices.unwrap_or_default())
+        // The probes are the same with and without the attack.
+        let mut random = Random::seed_from_u64(scenario.seed);
+        random.set_stream(2);
+        let probes = self.workload.has_probes.then(|| add_probes(environment, &mut scenario, &mut random));
+        (scenario, group_indices.unwrap_or_default(), probes.unwrap_or_default())
     }
 }
 
@@ -122,10 +149,13 @@ pub fn list_cases() -> Vec<Case> {
         is_staged: true,
         outcome: Outcome::Settle,
         hold_ms: 950,
+        has_deadlines: true,
         jams_per_second: 660,
         jam_count: u64::MAX,
         ..many_pairs
     };
+    // The longest hold that leaves a default claim deadline short.
+    let renewed_pairs = Strategy { outcome: Outcome::Fail, hold_ms: 3500, jams_per_second: 300, ..settling_pairs };
     let uneven_fees = Workload { has_uneven_fees: true, mean_hold_ms: 200, ..unchanged };
     let make_infrequent = |workload| Workload { has_infrequent_customers: true, ..workload };
     let infrequent = make_infrequent(unchanged);
@@ -152,6 +182,7 @@ pub fn list_cases() -> Vec<Case> {
     };
     let ignored_fulfills =
         Strategy { tactic: Tactic::IgnoreFulfills, source_count: 24, hold_ms: 0, jams_per_second: 1000, ..settling };
+    let probed = Workload { has_probes: true, ..unchanged };
     let varied_attacks = [
         ("30-slots", ALL, slot_jam, limit_slots(30, 200)),
         ("30-slots-staged", &ALL[..2], STAGED_JAM, limit_slots(30, 200)),
@@ -173,6 +204,19 @@ pub fn list_cases() -> Vec<Case> {
         ("infrequent-30-slots", FREE, routine_jam, make_infrequent(limit_slots(30, 200))),
         ("infrequent-slots", &ALL[..2], many_pairs, infrequent),
         ("infrequent-settling-jam", &ALL[..2], settling_pairs, infrequent),
+        ("infrequent-renewed", &PREPAID[..1], renewed_pairs, infrequent),
+        (
+            "infrequent-renewed-resets",
+            &PREPAID[..1],
+            Strategy { tactic: Tactic::ResetStalls, ..renewed_pairs },
+            infrequent,
+        ),
+        (
+            "infrequent-settling-resets",
+            &PREPAID[..1],
+            Strategy { tactic: Tactic::ResetStalls, ..settling_pairs },
+            infrequent,
+        ),
         ("infrequent-liquidity", &ALL[..2], Strategy { is_liquidity_jam: true, ..many_pairs }, infrequent),
         (
             "infrequent-base-fees",
@@ -180,6 +224,10 @@ pub fn list_cases() -> Vec<Case> {
             Strategy { purchase: Purchase::BaseFees, ..many_pairs },
             make_infrequent(uneven_fees),
         ),
+        ("renewed-jam", &ALL[..2], RENEWED_JAM, probed),
+        ("slow-shops", &ALL[..2], RENEWED_JAM, Workload { has_slow_shops: true, ..probed }),
+        ("renewed-settling-jam", FREE, Strategy { outcome: Outcome::Settle, ..RENEWED_JAM }, probed),
+        ("declined-quotes", FREE, Strategy { pays_quotes: false, ..RENEWED_JAM }, probed),
         ("init-slow-jam", &ALL[..2], Strategy { hold_ms: large_htlcs.hold_ms, ..SLOW_JAM }, init),
         ("init-large-htlcs", &ALL[..2], large_htlcs, init),
         ("init-hold-at-peer", &ALL[..2], Strategy { tactic: Tactic::HoldAtPeer, sink_count: 1, ..large_htlcs }, init),
@@ -213,13 +261,37 @@ pub fn list_cases() -> Vec<Case> {
         ("slow-jam-after-outage", Some(SLOW_JAM), Some(Group::AfterOutage), unchanged),
         ("slow-jam-with-swaps", Some(SLOW_JAM), Some(Group::WithLongSwaps), unchanged),
         ("upfront-fee-theft", Some(theft), Some(Group::Pathfinders), unchanged),
+        (
+            "fake-congestion",
+            Some(Strategy { tactic: Tactic::FakeCongestion, ..SLOW_JAM }),
+            Some(Group::Pathfinders),
+            unchanged,
+        ),
+        (
+            "fake-slot-fee",
+            Some(Strategy { tactic: Tactic::FakeSlotFee, ..SLOW_JAM }),
+            Some(Group::Pathfinders),
+            unchanged,
+        ),
+        (
+            "prepayment-theft",
+            Some(Strategy { tactic: Tactic::StealPrepayments, ..SLOW_JAM }),
+            Some(Group::Pathfinders),
+            unchanged,
+        ),
     ];
     let mut cases = Vec::from(groups.map(|(name, strategy, group, workload)| Case {
         name: name.to_owned(),
         strategy,
         group,
         workload,
+        is_minimized: false,
     }));
+    let behind_neighbors = Strategy { placement: Placement::AlongRoutes, source_count: 100, ..RENEWED_JAM };
+    for (name, strategy) in [("cheapest-jam", RENEWED_JAM), ("cheapest-jam-behind-neighbors", behind_neighbors)] {
+        let (name, strategy) = (name.to_owned(), Some(strategy));
+        cases.push(Case { name, strategy, group: None, workload: probed, is_minimized: true });
+    }
     let attacks = attacks.map(|(name, budgets, strategy)| (name, budgets, strategy, unchanged));
     for (name, budgets, strategy, workload) in attacks.into_iter().chain(varied_attacks) {
         cases.extend(budgets.iter().map(|&budget| Case {
@@ -227,6 +299,7 @@ pub fn list_cases() -> Vec<Case> {
             strategy: Some(Strategy { budget, ..strategy }),
             group: None,
             workload,
+            is_minimized: false,
         }));
     }
     cases

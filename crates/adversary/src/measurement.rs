@@ -4,11 +4,17 @@ use std::{cell::Cell, collections::HashSet, ops::Range, rc::Rc};
 
 use sablewire_admission::AdmissionConfig;
 use sablewire_audit::RunRecords;
-use sablewire_scenario::{NodeIndex, PaymentClass, PhaseName, Scenario};
+use sablewire_proto::Msat;
+use sablewire_scenario::{NodeIndex, Payment, PaymentClass, PhaseName, Scenario, generate::PathFinder};
 use sablewire_sim::{LEDGER, World, WorldConfig, play_scenario};
 use serde::Serialize;
 
-use crate::{Case, Environment, EnvironmentError, environment::is_forwarded_over, interception::intercept_messages};
+use crate::{
+    Case, Environment, EnvironmentError, Probes, environment::is_forwarded_over, interception::intercept_messages,
+};
+
+/// A jam that fails sooner was refused.
+const MIN_HELD_MS: u64 = 200;
 
 /// Success rates are those of the attack phase, and `None` without such payments.
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
@@ -38,6 +44,19 @@ pub struct Measurement {
     /// `victim_retention` of the senders that their first hop showed in good standing when the attack began.
     #[serde(skip)]
     pub good_standing_retention: Option<f64>,
+    /// Of the probes, if the workload has them.
+    #[serde(skip)]
+    pub newcomer_success: Option<f64>,
+    #[serde(skip)]
+    pub long_swap_success: Option<f64>,
+    /// All fees of the honest payments on given routes over the target, those of failed attempts included, over the advertised
+    /// success fees of those that settled.
+    #[serde(skip)]
+    pub honest_fee_ratio: Option<f64>,
+    /// What the attacker paid for its purchases and for the jams that held the target, each for the part of its hold within the
+    /// attack phase. A frugal attacker sends no others.
+    #[serde(skip)]
+    pub jam_cost_msat: u64,
 }
 
 impl Case {
@@ -47,7 +66,7 @@ impl Case {
         config: &AdmissionConfig,
     ) -> Result<Measurement, EnvironmentError> {
         let environment = &self.build_environment(environment)?;
-        let (scenario, group_indices) = self.build_scenario(environment);
+        let (scenario, group_indices, probes) = self.build_probed_scenario(environment);
         let mut world = World::new(&scenario, WorldConfig::new(scenario.tick_ms, config.clone()))?;
         if let Some(strategy) = self.strategy {
             intercept_messages(&mut world, strategy, environment, &scenario);
@@ -58,7 +77,7 @@ impl Case {
             recorded_standing.set(list_peers_in_good_standing(world))
         });
         let records = play_scenario(&scenario, world, |_| {});
-        Ok(reduce_records(environment, &scenario, &records, &group_indices, &good_standing.take()))
+        Ok(reduce_records(environment, &scenario, &records, &group_indices, &probes, &good_standing.take()))
     }
 }
 
@@ -78,11 +97,47 @@ fn list_peers_in_good_standing(world: &World) -> HashSet<[NodeIndex; 2]> {
     pairs
 }
 
+fn compute_honest_fee_ratio(environment: &Environment, scenario: &Scenario, records: &RunRecords) -> Option<f64> {
+    let paths = PathFinder::new(&scenario.topology);
+    let compute_advertised_fee = |row: &Payment| {
+        let add_forwarder = |amount: Msat, hop: &[NodeIndex]| {
+            let neighbor = paths.neighbors[hop[0] as usize].iter().find(|neighbor| neighbor.node == hop[1]);
+            let policy = neighbor.map(|neighbor| paths.edges[neighbor.edge_index as usize].policy);
+            amount + policy.map_or(Msat::ZERO, |policy| policy.compute_success_fee(amount))
+        };
+        row.route.as_deref().unwrap_or_default().windows(2).rev().fold(row.amount_msat, add_forwarder) - row.amount_msat
+    };
+    let (mut paid, mut advertised, attack_ms) = (Msat::ZERO, Msat::ZERO, environment.attack_range_ms());
+    for (row, result) in scenario.payments.iter().zip(&records.results) {
+        if row.class != PaymentClass::Attack
+            && attack_ms.contains(&row.time_ms)
+            && is_forwarded_over(row, environment.target())
+        {
+            paid += result.success_fee_msat + result.upfront_fee_msat;
+            advertised += if result.is_settled() { compute_advertised_fee(row) } else { Msat::ZERO };
+        }
+    }
+    Some(paid.0 as f64 / advertised.0 as f64).filter(|ratio| ratio.is_finite())
+}
+
+fn sum_jam_costs_msat(environment: &Environment, scenario: &Scenario, records: &RunRecords) -> u64 {
+    let end_ms = environment.attack_range_ms().end;
+    let costs_msat = scenario.payments.iter().zip(&records.results).filter_map(|(row, result)| {
+        let is_counted = scenario.attackers.contains(&row.sender)
+            && is_forwarded_over(row, environment.target())
+            && (result.is_settled() || result.latency_ms >= MIN_HELD_MS);
+        let share = (end_ms.saturating_sub(row.time_ms) as f64 / result.latency_ms.max(1) as f64).min(1.0);
+        is_counted.then(|| share * (result.success_fee_msat + result.upfront_fee_msat).0 as f64)
+    });
+    costs_msat.sum::<f64>() as u64
+}
+
 fn reduce_records(
     environment: &Environment,
     scenario: &Scenario,
     records: &RunRecords,
     group_indices: &[usize],
+    probes: &Probes,
     good_standing: &HashSet<[NodeIndex; 2]>,
 ) -> Measurement {
     let (rows, results, target) = (&scenario.payments, &records.results, environment.target());
@@ -135,6 +190,10 @@ fn reduce_records(
             rows[index].class == PaymentClass::Swap && crosses_target(index)
         }),
         group_success: compute_success(&(0..u64::MAX), &|index| group_indices.binary_search(&index).is_ok()),
+        newcomer_success: compute_success(&attack_ms, &|index| probes.newcomers.binary_search(&index).is_ok()),
+        long_swap_success: compute_success(&attack_ms, &|index| probes.long_swaps.binary_search(&index).is_ok()),
+        honest_fee_ratio: compute_honest_fee_ratio(environment, scenario, records),
+        jam_cost_msat: sum_jam_costs_msat(environment, scenario, records),
         upfront_fee_share: honest_upfront_msat as f64 / honest_fees_msat.max(1) as f64,
         target_revenue_msat: sum_earnings_msat(&[target.payer]),
         honest_revenue_msat,

@@ -7,7 +7,7 @@ use std::sync::{
 
 use sablewire_admission::{AdmissionConfig, PolicyKind};
 
-use crate::{Case, Environment, EnvironmentError, Measurement, search::search_strategies};
+use crate::{Case, Environment, EnvironmentError, Measurement, cheapest::find_cheapest_jam, search::search_strategies};
 
 pub struct Suite {
     pub environments: Vec<Environment>,
@@ -126,6 +126,7 @@ impl Suite {
     fn run_job(&self, job: &Job) -> Result<(Case, Measurement), EnvironmentError> {
         let (environment, config) = (&self.environments[job.environment_index], &self.configs[job.config_index]);
         match &job.task {
+            Task::Measure(case) if case.is_minimized => find_cheapest_jam(case, environment, config),
             Task::Measure(case) => Ok((case.clone(), case.measure_policy(environment, config)?)),
             Task::Search { budget } => search_strategies(environment, config, *budget, self.search_step_count),
         }
