@@ -41,7 +41,7 @@ close a connection, so the range ends at 254.
 | 7 to 11 | 2, and then the hash | The claim deadline, in ticks. Five bytes last 870 years at 25 ms |
 | 12 to 31 | The hash | 20 bytes of the hash, which covers the kind and the deadline |
 
-An opening with a deadline has the tag 2 where the `Option` of its secret had 0 or 1. The kind is implied, so parts can take the tag 3.
+An opening with a deadline has the tag 2 where the `Option` of its secret had 0 or 1. The kind is implied, and parts have the tag 3.
 
 The lock stays 32 bytes, so no proof, signature or stored channel changes.
 

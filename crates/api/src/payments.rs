@@ -38,6 +38,9 @@ pub struct PaymentOptions {
     /// From 1 to 86,400.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub timeout_seconds: Option<u32>,
+    /// The most parts into which the payment is split if one route is unlikely to carry it. From 1 to 16, the default.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_parts: Option<u32>,
     /// Replaces the first hop's congestion signal, to test that forwarders do not trust it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub headroom: Option<Headroom>,

@@ -29,6 +29,7 @@ pub(crate) enum Action {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum NodeStep {
     RevealPreimage { endpoint: usize },
+    FailIncompleteSet { endpoint: usize },
     CancelInvoice { endpoint: usize },
     Crash,
     CrashBeforeWritingFulfill { hop: usize },
@@ -166,6 +167,9 @@ impl Configuration {
 
     fn visit_invoice_steps(&self, state: &State, endpoint: usize, mut visit: impl FnMut(Fairness, NodeStep)) {
         let status = state.endpoints[endpoint].status;
+        if state.endpoints[endpoint].waiting_part != Default::default() {
+            visit(Optional, NodeStep::FailIncompleteSet { endpoint });
+        }
         let is_swap = self.swap_hop.is_some_and(|hop| self.hops[hop].invoice_index == endpoint);
         let outgoing_status = state.endpoints[1].status;
         let is_leg_known =
@@ -252,6 +256,8 @@ impl Configuration {
             && link.proof == Proof::Initial
             && !state.is_payment_started[payment_index]
             && !self.is_swap_leg_blocked(state, hop)
+            // A restarted sender adds no part.
+            && !(self.has_parts && state.is_payment_started[1 - payment_index] && state.restore_count > 0 && self.can_roll_back(self.hops[hop].payer))
             && !(self.has_retry && payment_index == 1 && state.endpoints[0].status != Status::Failed)
         {
             visit(Optional, PayerStep::SendPayment);

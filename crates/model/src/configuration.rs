@@ -69,6 +69,8 @@ pub(crate) struct Configuration {
     pub has_deadlines: bool,
     /// The second payment is the next attempt of the first.
     pub has_retry: bool,
+    /// The two payments are the parts of one attempt.
+    pub has_parts: bool,
     pub cheater: Option<usize>,
     pub crashing_nodes: Vec<usize>,
     pub max_close_count: usize,
@@ -157,6 +159,7 @@ impl Configuration {
             has_staggered_expiries: false,
             has_deadlines: false,
             has_retry: false,
+            has_parts: false,
             cheater: None,
             crashing_nodes: Vec::new(),
             max_close_count: 0,
@@ -203,6 +206,16 @@ impl Configuration {
     pub fn with_retry(self) -> Self {
         assert_eq!(self.endpoints[0].node, self.endpoints[1].node, "the routes {} need one sender", self.routes);
         Self { has_retry: true, ..self.with_deadlines() }
+    }
+
+    /// Makes the two payments the parts of one attempt, with one lock and one claim deadline.
+    pub fn with_parts(mut self) -> Self {
+        assert_eq!(self.endpoints[0].node, self.endpoints[1].node, "the routes {} need one sender", self.routes);
+        for hop in &mut self.hops {
+            hop.lock_index = 0;
+            hop.set_deadline(1);
+        }
+        Self { has_deadlines: true, has_parts: true, ..self }
     }
 
     /// Makes the two payments the legs of a swap. The first one's receiver sends the second, and learns the preimage
@@ -287,6 +300,7 @@ impl Configuration {
                 self.hops[hop + 1].set_expiry(expiry);
                 self.last_tick = self.last_tick.max(expiry);
             }
+            (Rule::PartsShareLock, _) => self.hops.iter_mut().for_each(|hop| hop.lock_index = hop.payment_index),
             (Rule::RegistrationPrecedesDeadline, _) => self.hops.iter_mut().for_each(|hop| hop.deadline = hop.expiry),
             _ => {}
         }
@@ -342,6 +356,7 @@ impl fmt::Display for Configuration {
                 (false, false) => None,
             },
             self.has_retry.then(|| "retry".into()),
+            self.has_parts.then(|| "parts".into()),
             self.cheater.map(|index| format!("cheater {}", get_node_name(index))),
             self.rollback.map(|(index, rollback)| {
                 let kind = if rollback == Rollback::Known { "known" } else { "hidden" };

@@ -15,6 +15,7 @@ mod mutants;
 mod node;
 mod ownership;
 mod parallel_channels;
+mod parts;
 mod payments;
 mod processes;
 mod properties;

@@ -14,7 +14,7 @@ use crate::{
 
 pub fn list_mutants() -> Vec<Box<dyn Check>> {
     let mut checks: Vec<Box<dyn Check>> = Vec::new();
-    for (rule, configuration) in list_payment_rules() {
+    for (rule, configuration) in list_payment_rules().into_iter().chain(crate::parts::list_rules()) {
         checks.push(Box::new(PaymentModel::new(configuration.without_rule(rule), &[])));
     }
     for (rule, process_count) in OWNERSHIP_RULES {

@@ -89,6 +89,11 @@ impl Model for PaymentModel {
                 }),
             ]);
         }
+        if self.configuration.cheater.is_none() && self.configuration.has_parts {
+            properties.push(Property::<Self>::always("every part or none", |model, state| {
+                model.holds_if_quiescent(state, Configuration::is_every_part_or_none_paid)
+            }));
+        }
         let situations = self.situations.iter().zip(SITUATION_CONDITIONS);
         properties.extend(situations.map(|(situation, condition)| Property::sometimes(situation.name, condition)));
         properties

@@ -32,7 +32,8 @@ impl Configuration {
     }
 
     pub(crate) fn are_invoices_paid_once(&self, state: &State) -> bool {
-        !self.is_invoice_paid_twice(state)
+        self.has_parts
+            || !self.is_invoice_paid_twice(state)
             || self.is_invoice_accepted_again(state)
             || (0..self.hops.len()).any(|hop| self.is_second_payer_charged(state, hop))
     }
@@ -57,7 +58,7 @@ impl Configuration {
                     && self.find_cheating_side(hops[0]).is_some()
                     && state.payers[hops[0]].htlc.state == OutgoingState::Settling;
                 let is_settled_true = !history.has_reported_settled
-                    || paid.min > 0
+                    || paid.min >= if self.has_parts { hops.len() as u64 } else { 1 }
                     || is_settle_refused
                     || self.is_settle_lost(state, index);
                 let is_surplus = *is_invoice
@@ -66,8 +67,14 @@ impl Configuration {
                         .iter()
                         .any(|&hop| state.payees[hop].has_booked_surplus && self.is_second_payer_charged(state, hop));
                 let is_failed_true = !history.has_reported_failed || paid.max == 0;
-                let is_payment_known =
-                    history.has_reported_settled || paid.max == 0 || self.has_rolled_back(state, *node);
+                // Another node's data loss can leave an invoice with one part.
+                let is_part_reported = paid.max == 1
+                    && self.has_parts
+                    && matches!(state.endpoints[index].status, Status::OutcomeUnknown | Status::Pending);
+                let is_payment_known = history.has_reported_settled
+                    || paid.max == 0
+                    || self.has_rolled_back(state, *node)
+                    || (is_part_reported && state.restore_count > 0);
                 (is_settled_true && (may_be_donation || is_surplus || (is_failed_true && is_payment_known)))
                     || is_lost_period_contradicted(state, index)
                     || (*is_invoice && hops.iter().any(|&hop| self.is_released_htlc_claimed(state, hop)))
@@ -193,7 +200,7 @@ impl Configuration {
         self.endpoints[self.hops[0].invoice_index].hops.len() > 1 && self.sum_paid(state, &self.first_hops).max > 1
     }
 
-    fn has_rolled_back(&self, state: &State, node_index: usize) -> bool {
+    pub(crate) fn has_rolled_back(&self, state: &State, node_index: usize) -> bool {
         self.can_roll_back(node_index) && state.restore_count > 0
     }
 

@@ -143,6 +143,18 @@ pub(crate) enum Rule {
     RestartRenewsPaymentId,
     /// It may have forgotten a retry too, so from the deadline on it pays only an HTLC that is owed.
     RestartedSenderDeclinesLateFulfill,
+
+    // Parts.
+    /// The parts of an attempt have one lock.
+    PartsShareLock,
+    /// An invoice accepts parts, and reveals its preimage to them, only when all have arrived.
+    ReceiverAwaitsTotal,
+    /// Without a registration, a sender pays only when every part is fulfilled.
+    SenderAwaitsEveryFulfill,
+    /// An invoice is settled only when every part is paid.
+    InvoiceAwaitsEveryPart,
+    /// A part that a lost period may have accepted is not released before its deadline.
+    DoubtfulPartAwaitsDeadline,
 }
 
 impl Rule {

@@ -225,6 +225,18 @@ pub(crate) struct EndpointState {
     pub is_failure_provisional: bool,
     /// The invoice has the `payment_id` of its accepted HTLC, which a cancellation erases.
     pub has_payment_id: bool,
+    pub waiting_part: WaitingPart,
+    pub paid_part_count: u8,
+}
+
+/// The part in an invoice's incomplete set, which is not stored.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, NoUninit)]
+#[repr(u8)]
+pub(crate) enum WaitingPart {
+    #[default]
+    None,
+    New,
+    Retransmitted,
 }
 
 /// The state, besides its channels and endpoints, of the node that can roll back.

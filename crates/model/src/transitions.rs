@@ -135,6 +135,7 @@ impl Configuration {
 fn apply_node_step(node: &mut Node, step: NodeStep) {
     match step {
         NodeStep::RevealPreimage { endpoint } => node.reveal_preimage(endpoint),
+        NodeStep::FailIncompleteSet { endpoint } => node.fail_incomplete_set(endpoint),
         NodeStep::CancelInvoice { endpoint } => node.cancel_invoice(endpoint),
         NodeStep::Crash => node.restart_process(false),
         NodeStep::CrashBeforeWritingFulfill { hop } => {

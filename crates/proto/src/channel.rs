@@ -215,7 +215,8 @@ impl Channel {
                 RemovalKind::Detached => is_released() || is_expired(),
                 RemovalKind::SettledPlain(_)
                 | RemovalKind::SettledAttempt(..)
-                | RemovalKind::SettledWithDeadline(..) => {
+                | RemovalKind::SettledWithDeadline(..)
+                | RemovalKind::SettledPart(..) => {
                     removal.kind.opening().is_some_and(|opening| opening.compute_lock_hash() == lock.hash)
                 }
             };

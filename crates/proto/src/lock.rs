@@ -23,6 +23,7 @@ const RESERVATION_MARKER: [u8; 8] = *b"reserve\x00";
 /// In other locks the prefix is followed by one of these kinds, and by the deadline.
 const ATTEMPT_KIND: u8 = 1;
 const RESERVATION_KIND: u8 = 2;
+const PART_KIND: u8 = 3;
 
 /// The tick from which no hop of an attempt can become owed, in five little-endian bytes.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -78,6 +79,8 @@ pub struct Opening {
     pub attempt_secret: Option<AttemptSecret>,
     /// Ignored without `attempt_secret`.
     pub claim_deadline: Option<ClaimDeadline>,
+    /// The lock is that of all parts of an attempt. Ignored without `claim_deadline`.
+    pub is_part: bool,
 }
 
 /// The encoding of an [`Opening`] after its preimage. The first two variants are the `Option` of storage formats 2 to 4.
@@ -88,6 +91,7 @@ enum EncodedSecrets {
     Plain = 0,
     Attempt(AttemptSecret) = 1,
     AttemptWithDeadline(AttemptSecret, ClaimDeadline) = 2,
+    Part(AttemptSecret, ClaimDeadline) = 3,
 }
 
 impl BorshSerialize for Opening {
@@ -95,6 +99,7 @@ impl BorshSerialize for Opening {
         let secrets = match (self.attempt_secret, self.claim_deadline) {
             (None, _) => EncodedSecrets::Plain,
             (Some(secret), None) => EncodedSecrets::Attempt(secret),
+            (Some(secret), Some(deadline)) if self.is_part => EncodedSecrets::Part(secret, deadline),
             (Some(secret), Some(deadline)) => EncodedSecrets::AttemptWithDeadline(secret, deadline),
         };
         BorshSerialize::serialize(&(self.preimage, secrets), writer)
@@ -109,6 +114,7 @@ impl BorshDeserialize for Opening {
             (preimage, EncodedSecrets::AttemptWithDeadline(secret, deadline)) => {
                 Self::attempt(preimage, secret, Some(deadline))
             }
+            (preimage, EncodedSecrets::Part(secret, deadline)) => Self::part(preimage, secret, deadline),
         })
     }
 }
@@ -127,6 +133,11 @@ impl LockHash {
             None => Self::derive_with_header(&[&NO_DEADLINE], payment_hash, secret),
             Some(deadline) => Self::derive_with_header(&[&[ATTEMPT_KIND], &deadline.0], payment_hash, secret),
         }
+    }
+
+    /// Returns the lock that all parts of one attempt share, so that one registration makes all of them owed.
+    pub fn derive_for_part(payment_hash: PaymentHash, secret: AttemptSecret, deadline: ClaimDeadline) -> Self {
+        Self::derive_with_header(&[&[PART_KIND], &deadline.0], payment_hash, secret)
     }
 
     /// Returns the lock of an HTLC that requests a [`Reservation`]. It has no opening.
@@ -162,6 +173,10 @@ impl LockHash {
         rest.first_chunk().filter(|_| *kind != 0).copied().map(ClaimDeadline)
     }
 
+    pub fn is_part(&self) -> bool {
+        self.0[ATTEMPT_LOCK_PREFIX.len()] == PART_KIND && self.0.starts_with(&ATTEMPT_LOCK_PREFIX)
+    }
+
     pub fn is_reservation(&self) -> bool {
         self.strip_prefix().is_some_and(|rest| match rest.strip_prefix(&NO_DEADLINE) {
             Some(rest) => rest.starts_with(&RESERVATION_MARKER),
@@ -186,17 +201,23 @@ impl LockHash {
 
 impl Opening {
     pub fn plain(preimage: Preimage) -> Self {
-        Self { preimage, attempt_secret: None, claim_deadline: None }
+        Self { preimage, attempt_secret: None, claim_deadline: None, is_part: false }
     }
 
     pub fn attempt(preimage: Preimage, secret: AttemptSecret, claim_deadline: Option<ClaimDeadline>) -> Self {
-        Self { preimage, attempt_secret: Some(secret), claim_deadline }
+        Self { preimage, attempt_secret: Some(secret), claim_deadline, is_part: false }
+    }
+
+    pub fn part(preimage: Preimage, secret: AttemptSecret, claim_deadline: ClaimDeadline) -> Self {
+        Self { is_part: true, ..Self::attempt(preimage, secret, Some(claim_deadline)) }
     }
 
     pub fn compute_lock_hash(&self) -> LockHash {
-        match self.attempt_secret {
-            None => LockHash::plain(self.preimage.compute_hash()),
-            Some(secret) => LockHash::derive_for_attempt(self.preimage.compute_hash(), secret, self.claim_deadline),
+        let payment_hash = self.preimage.compute_hash();
+        match (self.attempt_secret, self.claim_deadline) {
+            (None, _) => LockHash::plain(payment_hash),
+            (Some(secret), Some(deadline)) if self.is_part => LockHash::derive_for_part(payment_hash, secret, deadline),
+            (Some(secret), deadline) => LockHash::derive_for_attempt(payment_hash, secret, deadline),
         }
     }
 }
@@ -222,6 +243,7 @@ mod tests {
             build_opening(1, 1, Some((1 << 40) - 1)),
             build_opening(1, 2, Some(0)),
             build_opening(2, 1, Some(0)),
+            Opening { is_part: true, ..build_opening(2, 1, Some(0)) },
         ];
         for (index, opening) in openings.iter().enumerate() {
             let lock_hash = opening.compute_lock_hash();
@@ -229,6 +251,7 @@ mod tests {
             assert!(openings[..index].iter().all(|other| other.compute_lock_hash().0[12..] != lock_hash.0[12..]));
             assert_eq!(lock_hash.kind() == LockKind::Attempt, opening.attempt_secret.is_some());
             assert_eq!((lock_hash.claim_deadline(), lock_hash.is_reservation()), (opening.claim_deadline, false));
+            assert_eq!(lock_hash.is_part(), opening.is_part);
             assert_eq!(borsh::from_slice::<Opening>(&encode(opening)).unwrap(), *opening);
             assert_eq!(LockHash::validate_plain(PaymentHash(lock_hash.0)).is_ok(), index == 0);
         }

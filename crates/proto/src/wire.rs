@@ -61,13 +61,16 @@ pub enum RemovalKind {
     Detached = 4,
     /// As `SettledAttempt`, for a lock with a claim deadline.
     SettledWithDeadline(Preimage, AttemptSecret, ClaimDeadline) = 5,
+    /// As `SettledWithDeadline`, for the lock of a part.
+    SettledPart(Preimage, AttemptSecret, ClaimDeadline) = 6,
 }
 
 impl RemovalKind {
-    pub fn settled(Opening { preimage, attempt_secret, claim_deadline }: Opening) -> Self {
+    pub fn settled(Opening { preimage, attempt_secret, claim_deadline, is_part }: Opening) -> Self {
         match (attempt_secret, claim_deadline) {
             (None, _) => Self::SettledPlain(preimage),
             (Some(secret), None) => Self::SettledAttempt(preimage, secret),
+            (Some(secret), Some(deadline)) if is_part => Self::SettledPart(preimage, secret, deadline),
             (Some(secret), Some(deadline)) => Self::SettledWithDeadline(preimage, secret, deadline),
         }
     }
@@ -80,6 +83,7 @@ impl RemovalKind {
             Self::SettledWithDeadline(preimage, secret, deadline) => {
                 Some(Opening::attempt(preimage, secret, Some(deadline)))
             }
+            Self::SettledPart(preimage, secret, deadline) => Some(Opening::part(preimage, secret, deadline)),
             Self::Released | Self::Expired | Self::Detached => None,
         }
     }

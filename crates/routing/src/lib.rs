@@ -28,7 +28,7 @@ pub use graph::{Graph, GraphOrigin};
 pub use knowledge::AttemptOutcome;
 pub use latency::AttemptTiming;
 pub use overlay::GraphOverlay;
-pub use parts::{MAX_PART_COUNT, PaymentPlan};
+pub use parts::{MAX_PART_COUNT, PaymentPlan, is_evidently_likely};
 pub use prepayments::Prepayments;
 pub use query::{AttemptKind, ExpiryLimits, Limit, RouteQuery};
 pub use route::{HtlcTerms, RouteHop};

@@ -204,7 +204,10 @@ impl LiquidityTable {
     pub fn lower_upper_bound(&mut self, now: Timestamp, hop: Hop, amount: f32) {
         self.last_failure_at = now;
         let bounds = self.insert_entry(hop);
-        bounds.upper = Some(Bound { amount, observed_at: now });
+        // A recent failure of a smaller amount says more, and keeps later payments from trying smaller parts again.
+        if !bounds.upper.is_some_and(|upper| upper.amount < amount && now.ms_since(upper.observed_at) < STALE_AGE_MS) {
+            bounds.upper = Some(Bound { amount, observed_at: now });
+        }
         bounds.lower.take_if(|lower| lower.amount >= amount);
     }
 

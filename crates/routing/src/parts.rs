@@ -18,6 +18,8 @@ use crate::{
 pub const MAX_PART_COUNT: usize = 16;
 /// A route with at least this probability of success, apart from the share of channels that are empty, is not split.
 const LIKELY_PROBABILITY: f32 = 0.7;
+/// Nine hops that each take this fraction of their channel are still likely to succeed.
+const NEGLIGIBLE_SHARE_DIVISOR: u64 = 32;
 /// Flows in few units have few parts. Each group is tried only if the one before gives no plan.
 const UNIT_COUNTS: [&[u32]; 3] = [&[4, 16], &[128], &[4096]];
 /// The most flows that are computed for one number of units.
@@ -52,6 +54,11 @@ enum Defect {
     },
     /// A part violates another limit, most likely because of this channel.
     Channel(Scid),
+}
+
+/// Returns whether `route` takes so little of its channels that no split is worth a search. It reads only the route.
+pub fn is_evidently_likely(route: &[RouteHop]) -> bool {
+    route[1..].iter().all(|hop| hop.htlc.amount.0 <= hop.policy.max_in_flight_msat.0 / NEGLIGIBLE_SHARE_DIVISOR)
 }
 
 /// Returns `route` alone if it is likely to succeed, and otherwise the cheapest plan of at most `max_part_count` routes.

@@ -92,6 +92,16 @@ impl Router {
     /// need not be excluded, because a smaller part may pass.
     pub fn plan_payment(&mut self, query: &RouteQuery, max_part_count: usize) -> Result<PaymentPlan, Limit> {
         let route = self.find_route(query);
+        self.split_payment(query, route, max_part_count)
+    }
+
+    /// As [`Self::plan_payment`], for the `route` that `find_route` has returned.
+    pub fn split_payment(
+        &self,
+        query: &RouteQuery,
+        route: Result<Vec<RouteHop>, Limit>,
+        max_part_count: usize,
+    ) -> Result<PaymentPlan, Limit> {
         plan_parts(&EdgeScorer::new(&self.graph, &self.knowledge, query)?, route, max_part_count)
     }
 

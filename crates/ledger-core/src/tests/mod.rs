@@ -50,6 +50,7 @@ fn create_opening(index: u64) -> Opening {
         preimage: Preimage(blake3::hash(&index.to_le_bytes()).into()),
         attempt_secret: (index % 2 == 1).then_some(AttemptSecret([7; 16])),
         claim_deadline: None,
+        is_part: false,
     }
 }
 

@@ -68,6 +68,7 @@ impl Node<'_> {
         match incoming.successor {
             _ if self.has_successor(hop) => self.settle_outgoing(hop + 1),
             Successor::Prepaid => {}
+            Successor::Invoice if self.configuration.has_parts => self.credit_part(invoice_index),
             Successor::Invoice
                 if !matches!(self.state.endpoints[invoice_index].status, Status::Settled | Status::Failed) =>
             {
@@ -94,7 +95,7 @@ impl Node<'_> {
         let incoming = take(&mut self.state.payees[hop].htlc);
         if has_successor {
             self.state.payers[hop + 1].htlc.source = Source::None;
-        } else if is_hold {
+        } else if is_hold && !self.has_other_part(hop) {
             self.end_unpaid_hold(hop, incoming.has_opening());
         }
     }

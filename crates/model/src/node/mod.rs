@@ -6,6 +6,7 @@ mod close;
 mod incoming;
 mod orphans;
 mod outgoing;
+mod parts;
 mod peer;
 mod rebuild;
 mod restart;

@@ -83,6 +83,9 @@ impl Node<'_> {
     pub(super) fn find_release_tick(&self, hop: usize) -> Tick {
         let is_successor = |&other: &usize| self.is_outgoing_orphan(other, hop) && self.is_paired(hop, other);
         match self.state.payees[hop].htlc.release_delay {
+            ReleaseDelay::None if self.configuration.has_parts && self.has_rule(Rule::DoubtfulPartAwaitsDeadline) => {
+                self.get_deadline(hop)
+            }
             ReleaseDelay::UntilSuccessorExpiry => self.get_expiry(hop + 1),
             // The switch waits for the last tick before the expiry, which is the end of the model's last interval.
             ReleaseDelay::SwapLeg if !self.outgoing_hops().iter().any(is_successor) => self.get_expiry(hop),

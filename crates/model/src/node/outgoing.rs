@@ -107,6 +107,7 @@ impl Node<'_> {
                     && self.state.endpoints[self.get_payment_index(hop)].is_stored
                     && self.state.tick >= self.configuration.hops[hop].deadline
                     && self.has_rule(Rule::RestartedSenderDeclinesLateFulfill) => {}
+            Source::Payment if self.configuration.has_parts => self.settle_fulfilled_parts(hop),
             Source::Forward | Source::Payment => self.settle_outgoing(hop),
             Source::Unknown => self.claim_htlc(hop, PAYER),
             Source::None => {}

@@ -41,7 +41,8 @@ impl Node<'_> {
                 false => (PAYEE, self.state.payees[hop].link),
             };
             let channel = &mut self.state.channels[hop];
-            channel.has_foreign_claim |= take(&mut channel.has_queued_claim[side]);
+            // A queued claim delays every answer, and would hide that parts need their own rule when none has left yet.
+            channel.has_foreign_claim |= take(&mut channel.has_queued_claim[side]) && !configuration.has_parts;
             // The ledger's channel list shows evidence that the lost period has submitted.
             is_stale |= channel.has_submitted[side] && !link.is_frozen();
         }
@@ -137,6 +138,7 @@ impl Node<'_> {
     fn discard_memory(&mut self) {
         for &index in self.endpoints() {
             self.state.endpoints[index].is_failure_provisional = false;
+            self.state.endpoints[index].waiting_part = Default::default();
         }
         let reset_link =
             |link: &mut Link| (link.is_active, link.is_unverified) = (false, link.phase != LinkPhase::PaidOut);

@@ -22,6 +22,9 @@ impl Node<'_> {
     }
 
     pub fn reveal_preimage(&mut self, index: usize) {
+        if self.configuration.has_parts {
+            return self.reveal_to_parts(index);
+        }
         let hop = self.state.endpoints[index].accepted_hop.into();
         let is_other_leg_paid = self.configuration.swap_hop == Some(hop)
             && self.state.endpoints[self.get_payment_index(hop + 1)].status == Status::Settled;
@@ -38,6 +41,9 @@ impl Node<'_> {
 
     pub fn cancel_invoice(&mut self, index: usize) {
         let invoice = self.state.endpoints[index];
+        if self.configuration.has_parts && invoice.status == Status::Pending {
+            return self.reject_parts(index);
+        }
         let hop = usize::from(invoice.accepted_hop);
         self.state.endpoints[index].has_payment_id &= self.state.payees[hop].htlc.has_opening();
         if invoice.status == Status::Open {
@@ -72,12 +78,12 @@ impl Node<'_> {
         if is_accepted || may_be_claimed {
             self.state.payees[hop].htlc.successor = Successor::Invoice;
         }
-        if is_accepted {
+        if !is_accepted {
+            self.reject_incoming(hop, may_be_claimed);
+        } else if !self.configuration.has_parts || self.collect_part(hop, may_be_claimed) {
             self.set_status(index, Status::Pending);
             let invoice = &mut self.state.endpoints[index];
             (invoice.accepted_hop, invoice.has_payment_id) = (hop as u8, self.configuration.has_deadlines);
-        } else {
-            self.reject_incoming(hop, may_be_claimed);
         }
     }
 
@@ -100,9 +106,10 @@ impl Node<'_> {
     pub(super) fn end_unpaid_hold(&mut self, hop: usize, is_revealed: bool) {
         let index = self.get_invoice_index(hop);
         let invoice = self.state.endpoints[index];
-        let status = if self.configuration.has_deadlines
-            && invoice.is_restored
-            && self.has_rule(Rule::RestoredDeadlineHoldIsUnknown)
+        let status = if invoice.paid_part_count > 0
+            || (self.configuration.has_deadlines
+                && invoice.is_restored
+                && self.has_rule(Rule::RestoredDeadlineHoldIsUnknown))
         {
             Status::OutcomeUnknown
         } else if invoice.has_payment_id || is_revealed {
@@ -160,7 +167,7 @@ impl Node<'_> {
         let invoice = &self.state.endpoints[self.get_invoice_index(hop)];
         self.state.payees[hop].htlc.successor == Successor::Invoice
             && invoice.status == Status::Pending
-            && usize::from(invoice.accepted_hop) == hop
+            && (usize::from(invoice.accepted_hop) == hop || self.configuration.has_parts)
     }
 
     pub(super) fn mark_invoices_unknown(&mut self) {
@@ -191,7 +198,7 @@ impl Node<'_> {
         }
     }
 
-    fn reject_incoming(&mut self, hop: usize, may_be_claimed: bool) {
+    pub(super) fn reject_incoming(&mut self, hop: usize, may_be_claimed: bool) {
         self.state.payees[hop].htlc.state =
             if may_be_claimed { IncomingState::Rejected } else { IncomingState::Failed };
         if may_be_claimed && self.state.payees[hop].link.is_stale && !self.is_hold(hop) {

@@ -64,6 +64,8 @@ pub enum FailureCode {
     PrepaymentRequired = 22,
     /// The next node is stalled or slow, and the forwarder's onion layer has `AVOID_SLOW_PEER`.
     PeerSlow = 24,
+    /// The other parts of the payment have not reached the receiver in time.
+    PartsTimeout = 30,
 }
 
 impl FailureCode {
@@ -81,6 +83,7 @@ impl FailureCode {
             Self::DeadlineTooSoon => "deadline_too_soon",
             Self::DeadlineRefused => "deadline_refused",
             Self::PrepaymentRequired => "prepayment_required",
+            Self::PartsTimeout => "parts_timeout",
             Self::OnionReplayed => "onion_replayed",
             Self::Expired | Self::ExpiredUnacknowledged => "expired",
             Self::PaymentRejected | Self::InvoiceReserved => "payment_rejected",

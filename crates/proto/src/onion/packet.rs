@@ -54,7 +54,7 @@ pub enum HopPayload {
         payment_secret: PaymentSecret,
         payment_hash: PaymentHash,
         attempt_secret: AttemptSecret,
-        /// At most `MAX_AMOUNT`.
+        /// Of all parts together, if the lock is that of a part. At most `MAX_AMOUNT`.
         #[borsh(serialize_with = "write_short_amount", deserialize_with = "read_short_amount")]
         amount: Msat,
         payment_id: PaymentId,

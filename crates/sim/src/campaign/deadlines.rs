@@ -9,6 +9,7 @@ use super::{
     choose_value,
     disk_faults::schedule_hidden_data_loss,
     faults::{limit_duration_ms, sample_delay_ms},
+    parts::sample_large_amount,
     workload::{send_command, share_invoice},
 };
 use crate::{LEDGER, World};
@@ -18,8 +19,13 @@ const MAX_POLL_COUNT: u32 = 500;
 
 /// Pays `receiver` on routes that `sender` chooses. If `has_data_loss`, one of the two loses its disk during the retry.
 pub(super) fn start_interrupted_payment(world: &mut World, [sender, receiver]: [NodeIndex; 2], has_data_loss: bool) {
+    let is_large = world.rng.random_bool(0.3);
     let request = InvoiceRequest {
-        amount_msat: Msat(world.rng.random_range(100_000..1_000_000)),
+        amount_msat: if is_large {
+            sample_large_amount(&mut world.rng)
+        } else {
+            Msat(world.rng.random_range(100_000..1_000_000))
+        },
         hold: Some(Hold { duration_ms: choose_value(&mut world.rng, &[0, 0, 100]), action: HoldAction::Settle }),
         ..InvoiceRequest::default()
     };

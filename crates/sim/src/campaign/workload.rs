@@ -13,6 +13,7 @@ use super::{
     deadlines::start_interrupted_payment,
     disk_faults::{schedule_fork, schedule_hidden_data_loss},
     faults::schedule_late_settle,
+    parts::{sample_large_amount, schedule_part_fault},
     swap::start_swap,
 };
 use crate::{LEDGER, World};
@@ -42,7 +43,7 @@ pub(super) fn schedule_payments(world: &mut World, kind: ScheduleKind) -> Vec<u6
             let path = generate_path(world);
             let is_late = preimage.0[0] == late_payment_index;
             let (sender, receiver) = (path[0], path[path.len() - 1]);
-            if sender != receiver && !is_late && world.rng.random_bool(if has_data_loss { 0.3 } else { 0.08 }) {
+            if sender != receiver && !is_late && world.rng.random_bool(if has_data_loss { 0.3 } else { 0.1 }) {
                 start_swap(world, path.clone(), preimage);
             } else if sender != receiver && !is_late && world.rng.random_bool(if has_data_loss { 0.3 } else { 0.04 }) {
                 start_interrupted_payment(world, [sender, receiver], has_data_loss);
@@ -119,8 +120,9 @@ fn start_payment(
     );
     let (duration_ms, action) = if is_prompt { (0, HoldAction::Settle) } else { (duration_ms, action) };
     let is_swap = action != HoldAction::Settle && rng.random_bool(0.7);
+    let is_large = action != HoldAction::Wait && !is_swap && sender != receiver && rng.random_bool(0.25);
     let request = InvoiceRequest {
-        amount_msat: Msat(rng.random_range(100_000..1_000_000)),
+        amount_msat: if is_large { sample_large_amount(rng) } else { Msat(rng.random_range(100_000..1_000_000)) },
         hold: Some(Hold { duration_ms, action }),
         payment_hash: is_swap.then(|| swap_preimage.compute_hash()),
         // One invoice in five expires within the schedule.
@@ -132,7 +134,9 @@ fn start_payment(
     let options = PaymentOptions {
         idempotency_key: Some(swap_preimage.0[0].to_string()),
         fee_limit_msat: Some(MAX_AMOUNT),
-        route: (sender == receiver || rng.random_bool(if has_data_loss { 0.2 } else { 0.6 })).then_some(route),
+        route: (sender == receiver || (!is_large && rng.random_bool(if has_data_loss { 0.2 } else { 0.6 })))
+            .then_some(route),
+        max_parts: choose_value(rng, &[None, None, None, Some(3)]),
         timeout_seconds: choose_value(rng, &[None, None, Some(1), Some(5), Some(20)]),
         ..PaymentOptions::default()
     };
@@ -167,6 +171,9 @@ fn start_payment(
         Some(result)
     };
     let created_at = send_payment(world).and_then(Result::ok).map(|payment| payment.created_at_ms);
+    if is_large && world.rng.random_bool(0.3) {
+        schedule_part_fault(world, kind, sender, payment_hash);
+    }
 
     // A client that is unsure whether its request arrived repeats it.
     if world.rng.random_bool(if world.find_secondary(sender).is_some() { 0.8 } else { 0.2 }) {

@@ -33,6 +33,7 @@ impl World {
         let is_missed =
             |status| matches!(status, ChannelStatus::Closed { has_submitted: [first, second], .. } if first != second);
         let mut coverage = self.coverage;
+        checker.count_parts(self, &mut coverage);
         coverage.add(Situation::Message, self.message_count);
         coverage.add(Situation::Fault, self.fault_count);
         coverage.add(Situation::ExpiredHtlc, switches.map(|switch| switch.totals().expired_htlc_count).sum());

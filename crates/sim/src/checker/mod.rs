@@ -23,6 +23,7 @@ mod feeds;
 mod late_settles;
 mod outcome;
 mod ownership;
+mod parts;
 mod prepayments;
 mod reports;
 mod splices;

@@ -72,6 +72,7 @@ impl Checker {
         self.check_circuits(world)?;
         self.check_prepayments(world)?;
         self.check_swaps()?;
+        self.check_parts(world)?;
         self.check_payment_sums(world)?;
         self.check_payment_statuses(world)?;
         self.check_invoice_statuses(world)?;
@@ -219,12 +220,15 @@ impl Checker {
     fn check_payment_sums(&self, world: &World) -> CheckResult {
         let forwarded_onions: BTreeSet<_> = self.list_htlcs().filter_map(|(_, record)| record.next_onion_id).collect();
         let mut unused_reservation_counts = BTreeMap::<(NodeIndex, PaymentHash), i32>::new();
+        let mut part_locks = BTreeSet::new();
         let mut sent = foldhash::HashMap::<(NodeIndex, PaymentHash), PaymentSums>::default();
         for (direction, record) in self.list_htlcs() {
             if let Some(payment_hash) = record.payment_hash.filter(|_| !forwarded_onions.contains(&record.onion_id)) {
                 let sums = sent.entry((direction.payer, payment_hash)).or_default();
                 // A plain lock continues the attempt of its reservation.
-                sums.attempt_count += u32::from(record.htlc.lock.hash.kind() == LockKind::Attempt);
+                let hash = record.htlc.lock.hash;
+                let is_further_part = hash.is_part() && !part_locks.insert((direction.payer, payment_hash, hash));
+                sums.attempt_count += u32::from(hash.kind() == LockKind::Attempt && !is_further_part);
                 *unused_reservation_counts.entry((direction.payer, payment_hash)).or_default() +=
                     i32::from(record.is_reservation) - i32::from(record.htlc.lock.hash.kind() == LockKind::Plain);
                 sums.upfront_fee += record.upfront_fee;
@@ -247,7 +251,15 @@ impl Checker {
                 }
             }
             for (payment_hash, actual) in reported {
-                let expected = sent.remove(&(node, payment_hash)).unwrap_or_default();
+                let mut expected = sent.remove(&(node, payment_hash)).unwrap_or_default();
+                // The sender books a part that it did not have to pay as surplus.
+                if (Msat(1)..actual.paid_amount).contains(&expected.paid_amount)
+                    && part_locks.iter().any(|&(payer, other, hash)| {
+                        (payer, other) == (node, payment_hash) && self.may_lack_paid_part(world, hash)
+                    })
+                {
+                    expected.paid_amount = actual.paid_amount;
+                }
                 let unused_count = unused_reservation_counts.get(&(node, payment_hash)).copied().unwrap_or_default();
                 ensure!(
                     unused_count >= 0,

@@ -3,11 +3,16 @@
 use std::{collections::BTreeMap, hash::BuildHasher};
 
 use sablewire_api::{InvoiceStatus, PaymentStatus, PaymentView};
-use sablewire_proto::{PaymentHash, Timestamp, lock::LockKind};
+use sablewire_proto::{Msat, PaymentHash, Timestamp, lock::LockKind};
 use sablewire_scenario::NodeIndex;
 use sablewire_switch::Switch;
 
-use super::{CheckResult, Checker, exceptions::Hop, outcome::get_switch};
+use super::{
+    CheckResult, Checker,
+    exceptions::Hop,
+    outcome::get_switch,
+    parts::{count_attempts, count_full_payments},
+};
 use crate::World;
 
 /// Distinguishes a payment from a request that is repeated after a data loss, which can have the same key and index.
@@ -15,6 +20,7 @@ use crate::World;
 pub(super) struct PaymentId {
     pub sender: NodeIndex,
     payment_hash: PaymentHash,
+    pub amount: Msat,
     index: u64,
     created_at: Timestamp,
     /// Two processes of one node can create different payments with the same `index` and `created_at`.
@@ -34,6 +40,7 @@ impl PaymentId {
         Self {
             sender,
             payment_hash: view.payment_hash,
+            amount: view.amount_msat,
             index: view.index,
             created_at: view.created_at_ms,
             idempotency_key_hash: foldhash::quality::FixedState::default().hash_one(&view.idempotency_key),
@@ -102,7 +109,7 @@ impl Checker {
         // A failure is lost together with the release, so it must not be in the final history.
         let is_final_failure = is_final && view.status == PaymentStatus::Failed;
         let is_paid = |hop: &Hop| is_paid(hop) && (is_final_failure || !self.may_have_lost_release(world, *hop));
-        let paid_count = own_attempts.clone().filter(is_paid).count();
+        let paid_count = count_attempts(own_attempts.clone().filter(is_paid).map(|hop| hop.1));
         let is_unknowing = self.has_repeated_unknowingly(node, view.payment_hash)
             && (!is_final || self.may_keep_wrong_result(node, view.payment_hash));
         ensure!(paid_count <= 1, "one paid attempt", "node {node} paid {view:?} twice");
@@ -130,8 +137,12 @@ impl Checker {
                         && self.has_repeated_unknowingly(node, view.payment_hash)))
                     && own_attempts.clone().any(|hop| hop.1.is_released && hop.1.is_registered_in_time(world));
                 let is_unrecorded = self.may_contradict_itself(node)
-                    && (own_attempts.clone().filter(|hop| hop.1.htlc.lock.hash.kind() == LockKind::Attempt).count()
-                        < view.attempt_count as usize
+                    && (count_attempts(
+                        own_attempts
+                            .clone()
+                            .map(|hop| hop.1)
+                            .filter(|record| record.htlc.lock.hash.kind() == LockKind::Attempt),
+                    ) < view.attempt_count as usize
                         || own_attempts
                             .clone()
                             .max_by_key(|hop| hop.1.added_at_ms)
@@ -165,7 +176,9 @@ impl Checker {
                     || self.sent_last_hops.get(&(node, payment_hash)).into_iter().flatten().any(|&(scid, htlc)| {
                         !self.is_reliable(scid) && records.iter().all(|hop| (hop.0.scid, hop.1.htlc) != (scid, htlc))
                     });
-                let paid_count = records.iter().filter(|(_, record)| record.is_paid).count();
+                let paid_count = count_full_payments(&records, view.invoice.amount_msat);
+                // `check_parts` allows this only beside a cheater or after a data loss.
+                let is_paid_in_part = paid_count == 0 && records.iter().any(|(_, record)| record.is_paid);
                 let is_shared =
                     || records.iter().any(|hop| hop.1.is_paid && self.may_have_foreign_registration(world, *hop));
                 let is_unknowing = self.has_repeated_unknowingly(node, payment_hash);
@@ -189,12 +202,12 @@ impl Checker {
                         _ => is_unknowing || is_shared() || paid_count <= 1 + count_abandoned_adds(),
                     },
                     InvoiceStatus::Open | InvoiceStatus::Cancelled => {
-                        paid_count == 0
+                        (paid_count == 0 && !is_paid_in_part)
                             || (is_unknowing
                                 && (!is_final || is_unproven || self.may_keep_wrong_result(node, payment_hash)))
                             || is_shared()
                     }
-                    InvoiceStatus::OutcomeUnknown => self.has_lost_data(node) || may_be_unrecorded,
+                    InvoiceStatus::OutcomeUnknown => self.has_lost_data(node) || may_be_unrecorded || is_paid_in_part,
                     InvoiceStatus::Accepted => {
                         may_be_unrecorded
                             || records.iter().any(|hop @ (_, record)| {

@@ -37,6 +37,7 @@ mod model_traces;
 mod onion_jobs;
 mod own_settles;
 mod parallel_channels;
+mod parts;
 mod payment_flow;
 mod peer_input;
 mod planted_bugs;

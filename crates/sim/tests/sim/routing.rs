@@ -285,10 +285,11 @@ fn sender_makes_one_attempt_towards_a_receiver_that_is_known_to_be_full() {
     channels.push(([A, B], build_policy(0, 40)));
     let mut world = start_with_policies(&channels);
     deplete_channels(&mut world, [B, C], 4);
-    for _ in 0..3 {
+    // The second attempt has parts, which each channel might have carried.
+    for expected_attempt_count in [2, 1, 1] {
         let view = complete_payment(&mut world, [A, C], AMOUNT, PaymentOptions::default());
         assert_eq!(view.failure_reason.as_deref(), Some("insufficient_balance"));
-        assert_eq!(view.attempt_count, 1);
+        assert_eq!(view.attempt_count, expected_attempt_count);
     }
     assert_promises(&mut world);
 }

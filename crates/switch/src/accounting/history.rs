@@ -495,6 +495,7 @@ mod tests {
             resolved_at: None,
             deadline: None,
             extension: Default::default(),
+            parts: None,
         }
     }
 

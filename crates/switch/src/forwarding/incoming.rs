@@ -128,7 +128,7 @@ impl Switch {
         if incoming.is_paid() {
             // The settle confirms a result that a revealed rollback may have withdrawn.
             if let Successor::Invoice { index, .. } = incoming.successor {
-                self.state.invoices.settle_invoice(&mut self.context, self.state.recovery.lost_period(), index);
+                receiving::confirm_htlc_settle(self, index, opening);
             }
             return;
         }
@@ -145,8 +145,7 @@ impl Switch {
                 self.observe_settlement(key, outgoing_key, true);
             }
             (Successor::Prepaid { .. }, _) => self.book_forward(key, ForwardStatus::Settled, |_| {}),
-            (Successor::Invoice { index, .. }, _)
-                if receiving::handle_htlc_settle(self, index, key.scid, htlc.amount) => {}
+            (Successor::Invoice { index, .. }, _) if receiving::handle_htlc_settle(self, index, key.scid, &htlc) => {}
             (Successor::Carrier, _) => {}
             (Successor::Unknown { .. }, _) => self.credit_orphan(key.scid, SettledHtlc::new(&htlc, opening)),
             _ => self.credit_surplus(key.scid, SettledHtlc::new(&htlc, opening)),

@@ -41,7 +41,7 @@ impl Switch {
                 SyncState::Verified if link.is_frozen() => SyncState::Unverified,
                 sync_state => sync_state,
             },
-            is_endpoint: matches!(outgoing.source, Source::Payment { .. }),
+            is_endpoint: matches!(outgoing.source, Source::Payment { .. }) && !self.may_be_replaced_part(key, outgoing),
         };
         match (resolve(circuit, answer), &outgoing.state) {
             (Decision::Settle, OutgoingState::Settling(_))

@@ -80,7 +80,7 @@ impl Switch {
         let outgoing = self.state.circuits.get_outgoing(key).filter(|outgoing| outgoing.is_undecided());
         outgoing.is_some_and(|outgoing| match outgoing.source {
             Source::Payment { index } => {
-                let attempt = self.state.payments.get_active(index).and_then(|active| active.attempt.as_ref());
+                let attempt = self.state.payments.get_active(index).and_then(|active| active.find_attempt(key));
                 attempt.is_some_and(|attempt| attempt.hops.len() > 1)
             }
             Source::Forward(_) => true,

@@ -16,7 +16,8 @@ impl Switch {
         let now = self.context.now();
         if let Some(grant) = outgoing.grant.clone() {
             let mut hold_ms = self.context.clock.measure_uptime_since(outgoing.added_at);
-            if !is_fulfilled && outgoing.htlc.lock.hash.is_reservation() {
+            // A receiver fails a reservation in order to grant it, and a part after it has waited for the others.
+            if !is_fulfilled && (outgoing.htlc.lock.hash.is_reservation() || outgoing.htlc.lock.hash.is_part()) {
                 hold_ms = self.admission().convert_reservation_hold_ms(hold_ms);
             }
             let resolution = Resolution {

@@ -15,6 +15,7 @@ use crate::{
 };
 
 /// The unpaid HTLCs with a deadline from one peer are at most this part of its channels' capacity, or a single HTLC.
+/// The parts of one payment can come on top.
 const MAX_EXPOSURE_PERCENT: u64 = 25;
 
 impl Switch {
@@ -41,11 +42,13 @@ impl Switch {
         }
         if record.lock_terms.get_request().min_claim_window_ms.is_none()
             || !self.ledger.is_answering()
-            || self.exceeds_exposure_limit(scid, htlc.amount)
+            || (!htlc.lock.hash.is_part() && self.exceeds_exposure_limit(scid, htlc.amount))
         {
             return Err(FailureCode::DeadlineRefused);
         }
-        let required_ms = record.invoice.hold_ms.saturating_add(record.get_min_claim_window_ms());
+        // A payment over one route has no deadline if the window outlasts its expiry. Parts cannot do without one.
+        let window_ms = record.lock_terms.get_request().min_claim_window_ms.filter(|_| !htlc.lock.hash.is_part());
+        let required_ms = record.invoice.hold_ms.saturating_add(window_ms.map_or(0, u64::from));
         if is_deadline_out_of_range(&self.context, htlc.lock, required_ms) {
             Err(FailureCode::DeadlineTooSoon)
         } else if is_deadline_out_of_range(
@@ -77,7 +80,7 @@ impl Switch {
         }
     }
 
-    fn exceeds_exposure_limit(&self, scid: Scid, amount: Msat) -> bool {
+    pub(super) fn exceeds_exposure_limit(&self, scid: Scid, amount: Msat) -> bool {
         let (links, circuits) = (&self.state.links, &self.state.circuits);
         let scids = links.list_peer_scids(&links.get(scid).peer());
         let exposure: Msat = scids.iter().map(|scid| circuits.get_counters(*scid).urgent_receipts.amount).sum();

@@ -2,7 +2,7 @@
 
 use sablewire_api::{CommandError, HoldAction};
 use sablewire_proto::{
-    LockHash, Preimage, Tick,
+    LockHash, Msat, Preimage, Tick,
     lock::{LockKind, Opening},
     onion::{FailureCode, HopPayload},
     proof::{HashLock, Htlc},
@@ -11,7 +11,7 @@ use sablewire_proto::{
 use crate::{
     Switch,
     forwarding::{HtlcKey, HtlcRef, IncomingHtlc, IncomingState, MIN_EXPIRY_TICKS, Placement, Successor},
-    receiving::{InvoiceState, invoices::check_acceptance},
+    receiving::{InvoiceState, invoices::check_acceptance, parts::PartTerms},
     recovery::LostPeriod,
     runtime::{Deadline, Task},
 };
@@ -27,7 +27,11 @@ impl Switch {
         let Self { context, state, .. } = self;
         // The lost period may have claimed a retransmitted add, for an invoice that is now missing or unknown.
         let is_retransmitted = !state.recovery.is_verified(key.scid);
-        let record = state.invoices.match_htlc(&htlc, &payment_hash, payment_secret);
+        let total = match payload {
+            HopPayload::ReceiveByDeadline { amount, .. } if htlc.lock.hash.is_part() => amount,
+            _ => htlc.amount,
+        };
+        let record = state.invoices.match_htlc(&Htlc { amount: total, ..htlc }, &payment_hash, payment_secret);
         let Some(record) = record.filter(|record| is_intact(&htlc, payload, record.lock_terms.get_request().kind))
         else {
             let is_missing = state.invoices.history().find_by_hash(&payment_hash).is_none();
@@ -64,10 +68,14 @@ impl Switch {
         let result = limit_check
             .and_then(|()| check_acceptance(&self.context, &record, &htlc, self.is_retry(&record, &htlc, payment_id)))
             .and_then(|()| self.check_deadline(&record, key.scid, &htlc));
+        let result = result.and_then(|()| {
+            if htlc.lock.hash.is_part() {
+                return self.collect_part(&record, key, &htlc, PartTerms { total, payment_id, may_be_claimed });
+            }
+            self.state.invoices.accept_htlc(&mut self.context, &record, key, &htlc, payment_id);
+            Ok(())
+        });
         let Self { context, state, .. } = self;
-        if result.is_ok() {
-            state.invoices.accept_htlc(context, &record, key, &htlc, payment_id);
-        }
         if result.is_ok() || may_be_claimed {
             state
                 .circuits
@@ -123,10 +131,22 @@ impl Switch {
         self.state.invoices.is_accepted_for(index, key).then_some((index, incoming))
     }
 
-    /// Fulfills the HTLC unless it is too late to register the preimage, which the payer would then get for free.
+    /// Fulfills the HTLC `key`, and the other parts of its payment.
     pub(super) fn reveal_preimage(&mut self, key: HtlcKey, preimage: Preimage) -> Result<(), CommandError> {
-        let incoming = self.state.circuits.get_incoming(key).filter(|incoming| incoming.opening().is_none());
-        let Some(incoming) = incoming else { return Ok(()) };
+        match self.state.circuits.get_incoming(key).filter(|incoming| incoming.opening().is_none()) {
+            None => Ok(()),
+            Some(&IncomingHtlc { successor: Successor::Invoice { index, .. }, htlc, .. })
+                if htlc.lock.hash.is_part() =>
+            {
+                self.reveal_to_parts(index, preimage)
+            }
+            Some(_) => self.prepare_opening(key, preimage).map(|opening| self.fulfill_incoming(key, opening)),
+        }
+    }
+
+    /// Returns the opening of the HTLC `key`, unless it is too late to register that. The payer would then get it for free.
+    pub(super) fn prepare_opening(&mut self, key: HtlcKey, preimage: Preimage) -> Result<Opening, CommandError> {
+        let incoming = self.state.circuits.get_incoming(key).expect("the HTLC has a record");
         let attempt_secret =
             if let Successor::Invoice { attempt_secret, .. } = incoming.successor { attempt_secret } else { None };
         if !matches!(incoming.state, IncomingState::Pending) {
@@ -172,14 +192,19 @@ impl Switch {
                 "the ledger has not reported its tick, and may have reached the HTLC's expiry at tick {expiry}"
             )));
         }
-        self.fulfill_incoming(key, Opening { preimage, attempt_secret, claim_deadline: hash.claim_deadline() });
-        Ok(())
+        Ok(Opening { preimage, attempt_secret, claim_deadline: hash.claim_deadline(), is_part: hash.is_part() })
     }
 
+    /// Rejects the accepted HTLC `key`, and the other parts of its payment.
     pub(super) fn reject_hold(&mut self, key: HtlcKey) {
-        if let Some((index, _)) = self.find_hold(key) {
-            self.state.invoices.forget_payment_id(index);
-        }
+        let Some((index, _)) = self.find_hold(key) else { return };
+        self.state.invoices.forget_payment_id(index);
+        let part_keys = self.state.invoices.get_parts(index).map(|parts| parts.keys.clone()).unwrap_or_default();
+        let other_keys = part_keys.into_iter().filter(|other| *other != key);
+        other_keys.chain([key]).for_each(|key| self.reject_accepted_htlc(key));
+    }
+
+    fn reject_accepted_htlc(&mut self, key: HtlcKey) {
         if let Some((index, incoming @ IncomingHtlc { state: IncomingState::Pending, .. })) = self.find_hold(key) {
             // A release would void the registration by which the outgoing leg of a swap can still be paid.
             if self.find_outgoing_leg_expiry(key, incoming).is_some() {
@@ -191,7 +216,7 @@ impl Switch {
     }
 
     /// Fails the last hop `key` with `code`. If it `may_be_claimed`, as in a lost period, the registry is asked first.
-    fn reject_incoming(&mut self, key: HtlcKey, code: FailureCode, may_be_claimed: bool) {
+    pub(super) fn reject_incoming(&mut self, key: HtlcKey, code: FailureCode, may_be_claimed: bool) {
         if may_be_claimed {
             // The operator's own cancellation of a hold needs no delay.
             let may_be_swap_leg = self.state.recovery.is_channel_stale(key.scid) && self.find_hold(key).is_none();
@@ -220,7 +245,11 @@ pub(crate) fn is_intact(htlc: &Htlc, payload: HopPayload, requested_kind: LockKi
         }
         HopPayload::ReceiveByDeadline { amount, payment_hash, attempt_secret, .. } => {
             let Some(deadline) = hash.claim_deadline() else { return false };
-            (amount, deadline.to_tick(), LockHash::derive_for_attempt(payment_hash, attempt_secret, Some(deadline)))
+            if hash.is_part() {
+                (Msat::ZERO, deadline.to_tick(), LockHash::derive_for_part(payment_hash, attempt_secret, deadline))
+            } else {
+                (amount, deadline.to_tick(), LockHash::derive_for_attempt(payment_hash, attempt_secret, Some(deadline)))
+            }
         }
         HopPayload::Forward { .. } | HopPayload::Reserve { .. } => return true,
     };

@@ -6,7 +6,9 @@ mod deadlines;
 mod invoices;
 mod last_hop;
 mod outcomes;
+mod parts;
 
 pub(crate) use invoices::*;
 pub(crate) use last_hop::is_intact;
-pub(crate) use outcomes::{handle_htlc_removal, handle_htlc_settle};
+pub(crate) use outcomes::{confirm_htlc_settle, handle_htlc_removal, handle_htlc_settle};
+pub(crate) use parts::IncompleteSets;

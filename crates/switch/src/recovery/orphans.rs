@@ -192,12 +192,15 @@ impl Switch {
 
     /// Returns the first tick at which the `release_delay` of `incoming` allows its release.
     pub(crate) fn find_release_tick(&self, key: HtlcKey, incoming: &IncomingHtlc) -> Tick {
+        let lock = incoming.htlc.lock;
+        // A lost period may have revealed the opening to the other parts, and a release would leave the payment short.
+        let part_tick = if lock.hash.is_part() { lock.deadline() } else { Tick(0) };
         match incoming.release_delay {
-            ReleaseDelay::Until(tick) => tick,
+            ReleaseDelay::Until(tick) => tick.max(part_tick),
             ReleaseDelay::SwapLeg if !self.has_orphan_successor(key, incoming) => {
                 Tick(incoming.htlc.lock.expiry.0.saturating_sub(1))
             }
-            ReleaseDelay::SwapLeg | ReleaseDelay::None => Tick(0),
+            ReleaseDelay::SwapLeg | ReleaseDelay::None => part_tick,
         }
     }
 

@@ -41,6 +41,7 @@ impl Switch {
     pub(crate) fn suspect_rollback(&mut self) {
         self.state.circuits.mark_fulfills_unknown();
         self.state.payments.renew_payment_ids();
+        self.incomplete_sets = Default::default();
     }
 
     pub(crate) fn report_stale_disk(&mut self, evidence: String) {

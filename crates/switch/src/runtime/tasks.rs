@@ -33,6 +33,7 @@ impl Switch {
                 }
                 Task::ReviewPeers => self.review_peers(),
                 Task::Invoice { index } => self.end_hold(index),
+                Task::IncompleteSet { index } => self.fail_incomplete_set(index),
                 Task::Payment { index } => self.advance_payment(index),
                 Task::Heartbeat => self.ledger.request_heartbeat(context),
                 Task::QueryDetached(scid) => self.query_detached_htlcs(scid),

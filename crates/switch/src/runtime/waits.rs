@@ -19,6 +19,7 @@ pub(crate) enum Task {
     Keepalive,
     ReviewPeers,
     Invoice { index: u64 },
+    IncompleteSet { index: u64 },
     Payment { index: u64 },
     Heartbeat,
     QueryDetached(Scid),

@@ -5,6 +5,7 @@ mod onion_jobs;
 mod outcomes;
 mod own_settle_table;
 mod own_settles;
+mod parts;
 mod payments;
 mod quotes;
 mod requests;

@@ -16,7 +16,10 @@ use crate::{
 
 /// Handles the payee's `opening` for the HTLC `key` of the payment `index`.
 pub(crate) fn handle_attempt_fulfill(switch: &mut Switch, index: u64, key: HtlcKey, lock: HashLock, opening: Opening) {
-    switch.record_round_trip(index, key);
+    // The receiver holds a part until the others arrive.
+    if !opening.is_part {
+        switch.record_round_trip(index, key);
+    }
     // From the deadline on, a forgotten retry may have replaced the attempt.
     let may_be_replaced = lock.hash.claim_deadline().is_some()
         && switch.context.ticks.may_have_reached(switch.context.now(), lock.deadline())
@@ -24,7 +27,11 @@ pub(crate) fn handle_attempt_fulfill(switch: &mut Switch, index: u64, key: HtlcK
     if switch.register_swap(index, key, lock.deadline(), opening) {
         switch.advance_outgoing(key)
     } else if index >= switch.state.recovery.lost_period().first_new_payment_index && !may_be_replaced {
-        switch.settle_outgoing(key, opening)
+        if opening.is_part {
+            switch.settle_fulfilled_parts(index, key, opening)
+        } else {
+            switch.settle_outgoing(key, opening)
+        }
     } else {
         switch.claim_restored_htlc(key, opening)
     }
@@ -44,8 +51,11 @@ pub(crate) fn handle_attempt_failure(
     // The removal frees the balance for the payment's next HTLC, and so must precede it.
     context.waits.wake(Task::Htlc(HtlcRef::Outgoing(key)));
     let active = state.payments.get_active(index).filter(|active| active.lock_kind == LockKind::Plain);
-    let plain_hash = active.map(|active| active.invoice.payment_hash);
-    state.payments.fail_attempt(context, state.recovery.lost_period(), index, router, lock, packet.ok_or(expiry_code));
+    let (plain_hash, packet) = (active.map(|active| active.invoice.payment_hash), packet.ok_or(expiry_code));
+    if lock.hash.is_part() {
+        return switch.fail_part(index, key, lock, packet);
+    }
+    state.payments.fail_attempt(context, state.recovery.lost_period(), index, router, lock, packet);
     plain_hash.into_iter().for_each(|hash| switch.wake_incoming_leg(hash));
 }
 
@@ -60,6 +70,9 @@ pub(crate) fn handle_attempt_settle(
 ) {
     let payment_hash = switch.state.payments.history().get(index).map(|record| record.payment_hash);
     switch.router.finish_attempt(index);
+    if opening.is_part {
+        switch.share_part_registration(index, key);
+    }
     switch.start_own_settle(key, index, opening, is_fulfilled);
     switch.wake_orphans(lock.hash);
     if let Some(payment_hash) = payment_hash {

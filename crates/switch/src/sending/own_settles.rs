@@ -18,7 +18,7 @@ impl Switch {
     pub(super) fn start_own_settle(&mut self, key: HtlcKey, payment_index: u64, opening: Opening, is_fulfilled: bool) {
         let Self { context, state, .. } = self;
         let Some(active) = state.payments.get_active(payment_index) else { return };
-        let Some((attempt, outgoing)) = active.attempt.as_ref().zip(state.circuits.get_outgoing(key)) else { return };
+        let Some((attempt, outgoing)) = active.find_attempt(key).zip(state.circuits.get_outgoing(key)) else { return };
         // Storage formats 1 to 3 lack `attempt.final_expiry`.
         let direct_expiry = (attempt.hops.len() == 1).then_some(outgoing.htlc.lock.expiry);
         let final_expiry = attempt.final_expiry.or(direct_expiry).or(active.terms.expiry.get_final_expiry());
@@ -100,7 +100,9 @@ impl Switch {
         let Self { context, state, router, .. } = self;
         let Some(OwnSettle { payment_index, opening, queue, .. }) = state.own_settles.remove(key) else { return };
         context.waits.cancel(Task::OwnSettle(key));
-        if let Some((amount, success_fee)) =
+        if opening.is_part {
+            self.confirm_part(payment_index, key);
+        } else if let Some((amount, success_fee)) =
             state.payments.settle_payment(context, payment_index, router, opening.preimage, queue)
         {
             let record = state.payments.history().get(payment_index).expect("the payment was just active");
@@ -130,11 +132,12 @@ impl Switch {
 
     /// Withdraws the unsigned decisions of the stale channel `scid`, which a power loss may have dropped from the original.
     pub(crate) fn withdraw_own_settles(&mut self, scid: Scid) {
-        let Self { state, .. } = self;
-        for key in state.own_settles.list_keys(scid) {
-            if state.circuits.get_outgoing(key).is_some_and(|outgoing| outgoing.placement == Placement::InChannel)
-                && let Some(&OwnSettle { payment_index: index, is_owed: false, .. }) = state.own_settles.get(key)
+        for key in self.state.own_settles.list_keys(scid) {
+            if self.state.circuits.get_outgoing(key).is_some_and(|outgoing| outgoing.placement == Placement::InChannel)
+                && let Some(&OwnSettle { payment_index: index, is_owed: false, .. }) = self.state.own_settles.get(key)
+                && !self.has_signed_part(index)
             {
+                let state = &mut self.state;
                 state.own_settles.remove(key);
                 state.payments.set_preimage(index, None);
                 state.circuits.update_outgoing(key, |outgoing| {

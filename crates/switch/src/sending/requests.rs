@@ -91,7 +91,9 @@ impl Switch {
             state.payments.confirm_reservation(index);
         }
         let lost_period = state.recovery.lost_period();
-        let Some(plan) = state.payments.plan_attempt(context, lost_period, index, &state.links, router) else { return };
+        let Some(plan) = state.payments.plan_attempt(context, lost_period, index, &state.links, router) else {
+            return self.send_parts(index);
+        };
         if may_defer && state.payments.awaits_attempt(index, LockKind::Attempt) {
             router.start_attempt(Timestamp(context.now().0), index, context.node_id, &plan.list_hops(), plan.amount());
             return self.deferred_attempts.push(index, context.now(), plan);

@@ -15,10 +15,10 @@ use crate::{
     forwarding::{Fingerprint, HtlcKey, IncomingDelta, IncomingHtlc, OutgoingDelta, OutgoingHtlc},
     ledger::{OwnershipRecord, ReceivedSettlesRecord, SignedCheckpoint},
     policy::{AdmissionEvent, ReplayTag},
-    receiving::{InvoiceExtension, InvoiceRecord},
+    receiving::{InvoiceExtension, InvoiceParts, InvoiceRecord},
     recovery::{FirstGrant, RecoveryRecord},
     runtime::NodeTime,
-    sending::{DeadlineTerms, OwnSettle, PaidInvoice, PaymentExtension, PaymentRecord},
+    sending::{DeadlineTerms, OwnSettle, PaidInvoice, PartState, PaymentExtension, PaymentRecord},
 };
 
 /// The format that this release writes. It reads every earlier one.
@@ -116,6 +116,10 @@ pub(crate) enum Entry<'a> {
     OutgoingDelta(HtlcKey, OutgoingDelta) = 38,
     /// Follows each active `Payment`.
     DeadlineTerms(u64, DeadlineTerms) = 39,
+    /// Follows each active `Payment` that has parts or `max_parts`.
+    PaymentParts(u64, Cow<'a, PartState>) = 50,
+    /// Follows each `Invoice` that has accepted parts.
+    InvoiceParts(u64, Cow<'a, InvoiceParts>) = 51,
     /// Follows the `Invoice` with this index.
     InvoiceExtension(u64, Cow<'a, InvoiceExtension>) = 60,
     /// Follows the `Payment` with this index.

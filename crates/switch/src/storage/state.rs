@@ -407,6 +407,8 @@ impl State {
                 self.payments.restore_reservation(payment_index, expiry)
             }
             Entry::DeadlineTerms(payment_index, terms) => self.payments.restore_deadline_terms(payment_index, terms),
+            Entry::PaymentParts(index, parts) => self.payments.restore_parts(index, parts.into_owned()),
+            Entry::InvoiceParts(index, parts) => self.invoices.restore_parts(index, parts.into_owned()),
             Entry::OwnSettle(key, Some(settle)) => self.own_settles.insert(key, settle.into_owned()),
             Entry::OwnSettle(key, None) => _ = self.own_settles.remove(key),
             Entry::ArchivedInvoices(manifest) => self.invoices.history_mut().load_manifest(*manifest),
@@ -470,9 +472,10 @@ fn write_htlc_entries(circuits: &CircuitMap, htlc: HtlcRef, write: &mut impl FnM
 }
 
 fn list_invoice_entries(record: &InvoiceRecord) -> impl Iterator<Item = Entry<'_>> {
+    let parts = record.parts.as_deref().map(|parts| Entry::InvoiceParts(record.index, Borrowed(parts)));
     let extension =
         record.find_stored_extension().map(|fields| Entry::InvoiceExtension(record.index, Borrowed(fields)));
-    std::iter::once(Entry::Invoice(Borrowed(record))).chain(extension)
+    std::iter::once(Entry::Invoice(Borrowed(record))).chain(extension).chain(parts)
 }
 
 fn list_payment_entries(record: &PaymentRecord) -> impl Iterator<Item = Entry<'_>> {
@@ -487,7 +490,14 @@ fn list_payment_entries(record: &PaymentRecord) -> impl Iterator<Item = Entry<'_
     let expiry = record.active().and_then(|active| active.reservation_expiry);
     let reservation = expiry.map(|expiry| Entry::GrantedReservation { payment_index: record.index, expiry });
     let terms = record.active().map(|active| Entry::DeadlineTerms(record.index, active.deadline_terms));
-    std::iter::once(Entry::Payment(Borrowed(record))).chain(extension).chain(details).chain(reservation).chain(terms)
+    let parts = record.active().map(|active| &active.parts).filter(|parts| parts.is_stored());
+    let parts = parts.map(|parts| Entry::PaymentParts(record.index, Borrowed(parts)));
+    std::iter::once(Entry::Payment(Borrowed(record)))
+        .chain(extension)
+        .chain(details)
+        .chain(reservation)
+        .chain(terms)
+        .chain(parts)
 }
 
 fn build_htlc_entry(circuits: &CircuitMap, htlc: HtlcRef) -> Entry<'_> {

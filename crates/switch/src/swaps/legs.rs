@@ -44,7 +44,7 @@ impl Switch {
     /// Restricts the lock and the expiry of the next attempt of the payment `index`, if that is the outgoing leg of a swap.
     /// Returns whether the payment waits or fails instead.
     pub(crate) fn block_outgoing_swap_leg(&mut self, index: u64) -> bool {
-        let Some(active) = self.state.payments.get_active(index).filter(|active| active.attempt.is_none()) else {
+        let Some(active) = self.state.payments.get_active(index).filter(|active| !active.has_attempt()) else {
             return false;
         };
         let (leg, final_expiry) = (self.find_incoming_leg(active), active.terms.expiry.get_final_expiry());
@@ -122,7 +122,7 @@ impl Switch {
     /// its preimage.
     fn find_stored_leg_expiry(&self, lock: HashLock) -> Option<Tick> {
         let payment = self.state.payments.history().find_by_hash(&PaymentHash(lock.hash.0))?;
-        let (scid, _) = payment.active()?.attempt.as_ref()?.hops[0];
+        let scid = payment.active()?.find_first_scid()?;
         let source = Source::Payment { index: payment.index };
         let (_, outgoing) = self.state.circuits.list_outgoing(scid).find(|(_, outgoing)| outgoing.source == source)?;
         let expiry = outgoing.htlc.lock.expiry;

@@ -23,6 +23,9 @@ pub struct Arguments {
     /// Start no attempt later than this. The result follows within one claim deadline, if the invoice allows one.
     #[arg(long)]
     timeout_seconds: Option<u32>,
+    /// The most parts into which the payment is split if one route is unlikely to carry it [default: 16].
+    #[arg(long)]
+    max_parts: Option<u32>,
     #[command(flatten)]
     format: OutputFormat,
     #[command(flatten)]
@@ -37,6 +40,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
         endorsed,
         route,
         timeout_seconds,
+        max_parts: arguments.max_parts,
         ..PaymentOptions::default()
     };
     let request = PaymentRequest { invoice: InvoiceSource::Text(invoice), options };

@@ -30,6 +30,7 @@ pub(crate) struct Counters {
     /// Detached outgoing HTLCs that await their late settle.
     pub late: Usage,
     /// Unpaid incoming HTLCs of this node's invoices that have a claim deadline, and have not failed or lapsed.
+    /// A part counts once it is fulfilled, so that incomplete sets displace no payment.
     pub urgent_receipts: Usage,
     /// The HTLCs of both directions that are not detached.
     pub pending_count: usize,
@@ -127,6 +128,7 @@ impl Change {
         if let (Successor::Invoice { .. }, IncomingState::Pending | IncomingState::Fulfilled(_)) =
             (&incoming.successor, &incoming.state)
             && incoming.htlc.lock.hash.claim_deadline().is_some()
+            && !(incoming.htlc.lock.hash.is_part() && incoming.is_unanswered())
         {
             self.apply_to_usage(&mut counters.urgent_receipts, incoming.htlc.amount);
         }

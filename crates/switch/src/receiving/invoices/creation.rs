@@ -115,6 +115,7 @@ impl InvoiceRegistry {
             accepted_at: None,
             resolved_at: None,
             deadline: None,
+            parts: None,
             extension: InvoiceExtension { label: request.label.map(Box::from), ..InvoiceExtension::default() },
         };
         let view = record.to_view();

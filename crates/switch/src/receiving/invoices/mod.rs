@@ -1,6 +1,7 @@
 //! The node's invoices and their states.
 
 mod creation;
+mod parts;
 mod record;
 
 use std::{collections::BTreeSet, sync::Arc};
@@ -24,6 +25,7 @@ use crate::{
     runtime::{Context, Output, Task},
 };
 
+pub(crate) use parts::InvoiceParts;
 pub(crate) use record::{InvoiceExtension, InvoiceRecord, InvoiceState};
 
 /// A later expiry is awaited in several steps.
@@ -122,6 +124,7 @@ impl InvoiceRegistry {
         let (now, index) = (context.clock.wall_time(), record.index);
         let record = self.history.get_mut(index).expect("an open invoice is in memory");
         record.accepted_at = Some(now);
+        record.parts.iter_mut().filter(|_| !htlc.lock.hash.is_part()).for_each(|parts| parts.keys.clear());
         if let LockTerms::Reserved { state: state @ ReservationState::Unused, .. } = &mut record.lock_terms {
             *state = ReservationState::Used;
         }
@@ -193,7 +196,10 @@ impl InvoiceRegistry {
     }
 
     pub fn is_accepted_for(&self, index: u64, key: HtlcKey) -> bool {
-        self.history.get(index).is_some_and(|record| record.state == InvoiceState::Accepted(key))
+        self.history.get(index).is_some_and(|record| {
+            matches!(record.state, InvoiceState::Accepted(accepted_key)
+                if accepted_key == key || record.parts.as_ref().is_some_and(|parts| parts.keys.contains(&key)))
+        })
     }
 
     /// Records the detachment of the HTLC `key`, if the invoice `index` has accepted it.
@@ -237,7 +243,7 @@ impl InvoiceRegistry {
             InvoiceState::Accepted(_) => is_rebuilt && record.lock_terms.get_request().kind == LockKind::Attempt,
             _ => false,
         };
-        if is_unpaid && settle.amount >= record.invoice.amount_msat {
+        if is_unpaid && (settle.opening.is_part || settle.amount >= record.invoice.amount_msat) {
             self.set_state(context, record.index, InvoiceState::OutcomeUnknown);
         }
     }

@@ -9,6 +9,7 @@ use sablewire_proto::{
     lock::{LockKind, PaymentId, Reservation},
 };
 
+use super::InvoiceParts;
 use crate::{
     accounting::{FeedIndex, HistoryEntry, ResultClass},
     forwarding::HtlcKey,
@@ -134,6 +135,9 @@ pub(crate) struct InvoiceRecord {
     pub resolved_at: Option<Timestamp>,
     /// The accepted HTLC's expiry, and an estimate of the last time at which it can be settled.
     pub deadline: Option<(Tick, Timestamp)>,
+    /// It is stored in an entry of its own, and is not archived.
+    #[borsh(skip)]
+    pub parts: Option<Box<InvoiceParts>>,
     #[borsh(skip)]
     pub extension: InvoiceExtension,
 }
@@ -155,7 +159,9 @@ impl InvoiceRecord {
 
     /// Returns 0 for an invoice that allows no claim deadline.
     pub fn get_min_claim_window_ms(&self) -> u64 {
-        self.lock_terms.get_request().min_claim_window_ms.map_or(0, u64::from)
+        let window_ms = self.lock_terms.get_request().min_claim_window_ms.map_or(0, u64::from);
+        let parts = self.parts.as_ref().filter(|parts| !parts.keys.is_empty());
+        parts.map_or(window_ms, |parts| window_ms.min(parts.max_claim_window_ms))
     }
 
     pub fn is_reservation_cancelled(&self) -> bool {

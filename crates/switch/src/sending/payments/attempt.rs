@@ -10,7 +10,7 @@ use sablewire_proto::{
     proof::HashLock,
     wire::AddRouting,
 };
-use sablewire_routing::{AttemptOutcome, Limit, Router};
+use sablewire_routing::{AttemptOutcome, Limit, RouteHop, Router};
 
 use super::{
     record::{ActivePayment, Attempt, ExpiryTerms},
@@ -25,6 +25,8 @@ pub(super) const UNAVAILABLE_RETRY_DELAY_MS: u64 = 700;
 /// What follows a failed attempt, or a failed try to start one.
 pub(super) enum Step {
     Attempt,
+    /// The next attempt has parts, on these routes.
+    Split(Vec<Vec<RouteHop>>),
     RefreshGraph,
     /// The only route is about to become usable.
     Delay {
@@ -61,6 +63,14 @@ impl PlannedAttempt {
     /// Returns each channel with its payee.
     pub fn list_hops(&self) -> Vec<(Scid, NodeId)> {
         self.route.hops.iter().map(|hop| (hop.scid, hop.payee)).collect()
+    }
+
+    pub(super) fn with_lock_hash(self, lock_hash: LockHash) -> Self {
+        Self { lock_hash, ..self }
+    }
+
+    pub(super) fn get_delivered_amount(&self) -> Msat {
+        self.route.hops[self.route.hops.len() - 1].htlc.amount
     }
 
     /// Of the first hop.
@@ -108,6 +118,10 @@ impl ActivePayment {
             {
                 return Err(Step::RetryLater);
             }
+        }
+        let planner = RoutePlanner::new(context, links, self, attempt_secret);
+        if let Some(routes) = planner.split_payment(router, fee_budget, &route) {
+            return Err(Step::Split(routes));
         }
         if route.is_err()
             && let Some((incoming_scid, outgoing_scid)) = self.refused_pairs.pop()
@@ -172,14 +186,25 @@ impl ActivePayment {
     /// Returns the first hop of `plan`, whose onion has been built.
     pub(super) fn build_attempt(&mut self, plan: PlannedAttempt, onion: BuildResult) -> Result<(Offer, Attempt), Step> {
         let final_expiry = Some(plan.route.compute_final_expiry());
+        let success_fee = plan.amount() - plan.get_delivered_amount();
         let (hop_ids, PricedRoute { hops, amount, expiry, upfront_fee, prepayments, .. }) =
             (plan.list_hops(), plan.route);
         let (onion, secrets) = onion.map_err(|hop_index| self.exclude_channel(hops[hop_index].scid, "no_route"))?;
         let routing = AddRouting { is_endorsed: self.terms.is_endorsed, headroom: self.terms.headroom.0, onion };
         let lock = HashLock { hash: plan.lock_hash, expiry };
         let offer = Offer { scid: hops[0].scid, amount, lock, upfront_fee, routing };
-        let success_fee = amount - self.invoice.amount_msat;
-        Ok((offer, Attempt { hops: hop_ids, secrets, success_fee, final_expiry, preimage: None, prepayments }))
+        Ok((
+            offer,
+            Attempt {
+                hops: hop_ids,
+                secrets,
+                success_fee,
+                final_expiry,
+                preimage: None,
+                prepayments,
+                part_amount: None,
+            },
+        ))
     }
 
     /// Handles this node's own refusal to use the channel `scid`.
@@ -192,6 +217,21 @@ impl ActivePayment {
             | ForwardError::ExpiryOutOfRange { .. } => Step::Fail(reason),
             _ => self.exclude_channel(scid, reason),
         }
+    }
+
+    /// Handles the `failure` of `attempt`. `expiry_code` is set if its first hop has expired.
+    pub(super) fn learn_from_failure(
+        &mut self,
+        context: &Context,
+        router: &mut Router,
+        attempt: &Attempt,
+        failure: Failure,
+        expiry_code: Option<FailureCode>,
+    ) -> Step {
+        self.handle_quote(context, router, attempt, failure).unwrap_or_else(|| match expiry_code {
+            Some(code) => self.interpret_expiry(context, router, attempt, 0, code),
+            None => self.interpret_failure(context, router, attempt, failure),
+        })
     }
 
     pub(super) fn interpret_failure(
@@ -212,7 +252,7 @@ impl ActivePayment {
             None => AttemptOutcome::Failed { hop_count: 0 },
             Some(_) => AttemptOutcome::Failed { hop_count },
         };
-        router.record_attempt(now, &attempt.hops, self.invoice.amount_msat, outcome);
+        router.record_attempt(now, &attempt.hops, attempt.part_amount.unwrap_or(self.invoice.amount_msat), outcome);
         let (incoming_scid, reporter) = attempt.hops[failure.hop_index];
         match (failure.code, attempt.hops.get(failure.hop_index + 1)) {
             (Some(code @ (Expired | ExpiredUnacknowledged)), _) => {
@@ -246,7 +286,9 @@ impl ActivePayment {
                 Step::Attempt
             }
             (Some(code), Some((outgoing_scid, payee))) => {
-                if code != InsufficientBalance {
+                if code == InsufficientBalance {
+                    self.parts.depleted_channels.push(*outgoing_scid);
+                } else {
                     router.penalize_pair(now, &reporter, payee);
                 }
                 if code == PairCongested {

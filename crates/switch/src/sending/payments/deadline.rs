@@ -126,6 +126,11 @@ impl OutboundPayments {
 }
 
 impl ActivePayment {
+    /// Returns whether the receiver has refused a claim deadline, and the next attempt can do without one.
+    pub(super) fn is_deadline_refused(&self) -> bool {
+        self.deadline_history.is_refused && self.deadline_terms.timeout_seconds.is_none()
+    }
+
     /// Returns whether the request's `timeout_seconds` forbids another attempt. A granted reservation continues its attempt.
     pub(super) fn has_timed_out(&self, context: &Context) -> bool {
         self.deadline_terms.timeout_seconds.is_some()

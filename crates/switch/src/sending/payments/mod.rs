@@ -3,6 +3,7 @@
 mod attempt;
 mod backlog;
 mod deadline;
+mod parts;
 mod prepayment;
 mod record;
 mod request_checks;
@@ -11,6 +12,7 @@ mod restarts;
 mod route;
 mod send_window;
 mod slow_peers;
+mod split;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -48,6 +50,7 @@ use crate::{
 
 pub(crate) use attempt::PlannedAttempt;
 pub(crate) use deadline::DeadlineTerms;
+pub(crate) use parts::{PartBooking, PartState};
 pub(crate) use record::{
     ActivePayment, Attempt, PaymentExtension, PaymentRecord, PaymentState, compute_default_fee_limit,
 };
@@ -146,6 +149,8 @@ impl OutboundPayments {
     pub fn set_preimage(&mut self, index: u64, preimage: Option<Preimage>) {
         if let Some(attempt) = self.get_attempt_mut(index) {
             attempt.preimage = preimage;
+        } else if let Some(set) = self.get_part_set_mut(index) {
+            set.preimage = preimage;
         }
     }
 
@@ -212,7 +217,7 @@ impl OutboundPayments {
         }
         let can_delay = self.can_delay_payment(context.now(), index);
         let is_suspect = self.prepaid_receivers.is_suspect(context, &self.get_active(index)?.invoice.receiver);
-        let active = self.get_active_mut(index).filter(|active| active.attempt.is_none())?;
+        let active = self.get_active_mut(index).filter(|active| !active.has_attempt())?;
         active.quote_history.is_receiver_suspect = is_suspect;
         context.waits.cancel(Task::Payment { index });
         let (is_windowed, is_endorsed) = (attempt_count == 0 && active.is_windowed(), active.terms.is_endorsed);
@@ -286,7 +291,7 @@ impl OutboundPayments {
 
     /// Returns whether the payment `index` has a lock of `lock_kind`, and neither an attempt nor a result.
     pub fn awaits_attempt(&self, index: u64, lock_kind: LockKind) -> bool {
-        self.get_active(index).is_some_and(|active| active.attempt.is_none() && active.lock_kind == lock_kind)
+        self.get_active(index).is_some_and(|active| !active.has_attempt() && active.lock_kind == lock_kind)
             && !self.withheld_failures.contains_key(&index)
     }
 
@@ -319,9 +324,7 @@ impl OutboundPayments {
         if let Some(active) = record.active().filter(|_| !attempt.prepayments.is_empty()) {
             self.prepaid_receivers.record_attempt(now, index, active);
         }
-        if let Some(deadline) = self.delay_deadlines.remove(&index) {
-            self.remaining_delays_ms.insert(index, deadline.ms_since(now));
-        }
+        self.pause_delay_budget(now, index);
         let active = self.get_active_mut(index).expect("the attempt was just planned");
         (active.attempt, active.reservation_expiry, active.is_reservation_restored) = (Some(attempt), None, false);
     }
@@ -338,7 +341,7 @@ impl OutboundPayments {
         if is_expiry_undecided(context, error) {
             self.undecided_indices.insert(index);
             self.window.finish_payment(index);
-        } else if let Some(active) = self.get_active_mut(index).filter(|active| active.attempt.is_none()) {
+        } else if let Some(active) = self.get_active_mut(index).filter(|active| !active.has_attempt()) {
             let step = active.interpret_refusal(scid, error);
             self.take_step(context, lost_period, index, step);
         }
@@ -379,10 +382,7 @@ impl OutboundPayments {
         {
             return self.resolve_payment(context, index, PaymentState::OutcomeUnknown);
         }
-        let step = active.handle_quote(context, router, &attempt, failure).unwrap_or_else(|| match expiry_code {
-            Some(code) => active.interpret_expiry(context, router, &attempt, 0, code),
-            None => active.interpret_failure(context, router, &attempt, failure),
-        });
+        let step = active.learn_from_failure(context, router, &attempt, failure, expiry_code);
         let step = active.adapt_to_deadline(
             context,
             attempt_count,
@@ -443,6 +443,13 @@ impl OutboundPayments {
 
     pub fn can_delay_payment(&self, now: NodeTime, index: u64) -> bool {
         now < self.compute_delay_deadline(now, index)
+    }
+
+    /// The time of an attempt does not count towards `MAX_DELAY_MS`.
+    fn pause_delay_budget(&mut self, now: NodeTime, index: u64) {
+        if let Some(deadline) = self.delay_deadlines.remove(&index) {
+            self.remaining_delays_ms.insert(index, deadline.ms_since(now));
+        }
     }
 
     fn compute_delay_deadline(&self, now: NodeTime, index: u64) -> NodeTime {
@@ -553,8 +560,7 @@ impl OutboundPayments {
         self.history.finish_recovery();
         for record in self.history.list_live() {
             self.active_count += usize::from(record.active().is_some());
-            self.waiting_indices
-                .extend(record.active().filter(|active| active.attempt.is_none()).map(|_| record.index));
+            self.waiting_indices.extend(record.active().filter(|active| !active.has_attempt()).map(|_| record.index));
         }
     }
 
@@ -567,6 +573,7 @@ impl OutboundPayments {
         let active = self.get_active_mut(index).expect("only an active payment takes a step");
         match step {
             Step::Attempt => context.waits.wake(Task::Payment { index }),
+            Step::Split(routes) => active.parts.planned_routes = routes,
             Step::Delay { delay_ms } => self.delay_payment(context, index, delay_ms),
             Step::RetryLater => {
                 let deadline = self.compute_delay_deadline(context.now(), index);

@@ -15,6 +15,7 @@ use sablewire_routing::Prepayments;
 use super::{
     attempt::MAX_ATTEMPT_COUNT,
     deadline::{DeadlineHistory, DeadlineTerms, MAX_BACKOFF_SECONDS},
+    parts::PartState,
     prepayment::QuoteHistory,
     restarts::RestartWaits,
 };
@@ -108,6 +109,9 @@ pub(crate) struct ActivePayment {
     pub quote_history: QuoteHistory,
     #[borsh(skip)]
     pub restart_waits: RestartWaits,
+    /// An attempt in parts is here, and not in `attempt`.
+    #[borsh(skip)]
+    pub parts: PartState,
 }
 
 /// The request's options, with their defaults applied.
@@ -168,6 +172,9 @@ pub(crate) struct Attempt {
     pub preimage: Option<Preimage>,
     #[borsh(skip)]
     pub prepayments: Prepayments,
+    /// What a failed part would have delivered.
+    #[borsh(skip)]
+    pub part_amount: Option<Msat>,
 }
 
 impl ActivePayment {
@@ -208,6 +215,7 @@ impl ActivePayment {
             deadline_history: DeadlineHistory::default(),
             quote_history: QuoteHistory::default(),
             restart_waits: RestartWaits::default(),
+            parts: PartState::new(options.max_parts.and_then(|count| count.try_into().ok())),
         };
         if options.max_expiry_tick.is_some() {
             payment.restrict_swap_leg(options.max_expiry_tick);
@@ -272,9 +280,7 @@ impl PaymentRecord {
 
     pub fn to_view(&self) -> PaymentView {
         let (status, preimage, success_fee_msat, failure_reason) = match &self.state {
-            PaymentState::Active(active) => {
-                (PaymentStatus::Pending, active.attempt.as_ref().and_then(|attempt| attempt.preimage), Msat::ZERO, None)
-            }
+            PaymentState::Active(active) => (PaymentStatus::Pending, active.find_preimage(), Msat::ZERO, None),
             &PaymentState::Settled { preimage, success_fee } => {
                 (PaymentStatus::Settled, Some(preimage), success_fee, None)
             }

@@ -2,6 +2,7 @@
 
 use sablewire_api::{CommandError, PaymentOptions, validate_idempotency_key};
 use sablewire_proto::{LockHash, MAX_AMOUNT, Msat, Timestamp, invoice::Invoice, onion::MAX_HOP_COUNT};
+use sablewire_routing::MAX_PART_COUNT;
 
 use super::{MAX_CLOCK_SKEW_MS, OutboundPayments, PaymentRecord, PaymentState, attempt::MAX_ATTEMPT_COUNT};
 use crate::accounting::{Key, ResultClass};
@@ -63,6 +64,9 @@ pub(crate) fn validate_request(invoice: &Invoice, options: &PaymentOptions) -> R
     options.idempotency_key.as_deref().map(validate_idempotency_key).transpose()?;
     if let Some(count) = options.max_attempt_count.filter(|count| !(1..=MAX_ATTEMPT_COUNT).contains(count)) {
         return Err(format!("max_attempt_count {count} is outside 1 to {MAX_ATTEMPT_COUNT}"));
+    }
+    if let Some(count) = options.max_parts.filter(|count| !(1..=MAX_PART_COUNT).contains(&(*count as usize))) {
+        return Err(format!("max_parts {count} is outside 1 to {MAX_PART_COUNT}"));
     }
     if let Some(seconds) = options.timeout_seconds.filter(|seconds| !(1..=MAX_TIMEOUT_SECONDS).contains(seconds)) {
         return Err(format!("timeout_seconds {seconds} is outside 1 to {MAX_TIMEOUT_SECONDS}"));

@@ -53,9 +53,18 @@ pub(super) struct RoutePlanner<'a> {
     pub includes_connecting_links: bool,
 }
 
-impl RoutePlanner<'_> {
-    /// Returns a route whose fees are at most `fee_budget`. Its upfront fee counts twice if the payment lacks a reservation.
-    pub fn plan_route(&self, router: &mut Router, fee_budget: Msat) -> Result<PricedRoute, Limit> {
+impl<'a> RoutePlanner<'a> {
+    pub fn new(
+        context: &'a Context,
+        links: &'a LinkTable,
+        payment: &'a ActivePayment,
+        attempt_secret: AttemptSecret,
+    ) -> Self {
+        Self { context, links, payment, attempt_secret, includes_connecting_links: false }
+    }
+
+    /// Calls `search` with the query for the whole amount.
+    pub fn run_query<R>(&self, fee_budget: Msat, search: impl FnOnce(&RouteQuery) -> R) -> R {
         let Self { context, links, payment, .. } = *self;
         let needs_reservation =
             payment.lock_kind == LockKind::Plain && payment.get_usable_reservation_expiry().is_none();
@@ -94,16 +103,29 @@ impl RoutePlanner<'_> {
                 })
             },
         };
-        let mut hops = match &payment.terms.route {
-            Some(nodes) => router.resolve_route(&query, nodes)?,
-            None => router.find_route(&query)?,
-        };
-        let prepayments = payment.add_prepayments(context, router, &query, &mut hops);
-        let (prepayments, unpaid_scid) = (prepayments.unwrap_or_default(), prepayments.err());
-        let route = PricedRoute { prepayments, unpaid_scid, ..self.build_payloads(hops) };
+        search(&query)
+    }
+
+    /// Returns a route whose fees are at most `fee_budget`. Its upfront fee counts twice if the payment lacks a reservation.
+    pub fn plan_route(&self, router: &mut Router, fee_budget: Msat) -> Result<PricedRoute, Limit> {
+        let payment = self.payment;
+        let route = self.run_query(fee_budget, |query| {
+            let hops = match &payment.terms.route {
+                Some(nodes) => router.resolve_route(query, nodes)?,
+                None => router.find_route(query)?,
+            };
+            Ok(self.price_route(router, query, hops))
+        })?;
         // `resolve_route` does not enforce `max_ticks`.
         let is_too_late = payment.terms.expiry.get_max_expiry().is_some_and(|max_expiry| route.expiry > max_expiry);
         if is_too_late { Err(Limit::Expiry) } else { Ok(route) }
+    }
+
+    /// Adds the quoted prepayments that `query` allows to `hops`.
+    pub fn price_route(&self, router: &Router, query: &RouteQuery, mut hops: Vec<RouteHop>) -> PricedRoute {
+        let prepayments = self.payment.add_prepayments(self.context, router, query, &mut hops);
+        let (prepayments, unpaid_scid) = (prepayments.unwrap_or_default(), prepayments.err());
+        PricedRoute { prepayments, unpaid_scid, ..self.build_payloads(hops) }
     }
 
     fn apply_max_expiry(&self, limits: ExpiryLimits) -> ExpiryLimits {

@@ -208,6 +208,7 @@ impl Migration {
         };
         let (lock_terms, deadline) = (LockRequest::from(LockKind::Plain).into(), None);
         Entry::Invoice(Owned(InvoiceRecord {
+            parts: None,
             index,
             invoice,
             lock_terms,
@@ -331,6 +332,7 @@ fn convert_active_payment(active: old::ActivePayment) -> ActivePayment {
         idempotency_key: None,
         max_expiry_tick: None,
         timeout_seconds: None,
+        max_parts: None,
     };
     ActivePayment {
         excluded_channels: active.excluded_channels,
@@ -342,6 +344,7 @@ fn convert_active_payment(active: old::ActivePayment) -> ActivePayment {
         last_failure: active.last_failure,
         attempt: active.attempt.map(|old::Attempt { hops, secrets, success_fee }| Attempt {
             prepayments: Default::default(),
+            part_amount: None,
             final_expiry: None,
             preimage: None,
             hops,

@@ -1,0 +1,93 @@
+//! The check that the parts of an attempt deliver its whole amount, or nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use sablewire_proto::{LockHash, Msat};
+
+use super::{CheckResult, Checker, HtlcRecord, exceptions::Hop};
+use crate::{Coverage, Situation, World};
+
+/// Returns the number of payments among `records`, in which the parts of one attempt count once.
+pub(super) fn count_attempts<'a>(records: impl Iterator<Item = &'a HtlcRecord>) -> usize {
+    let mut part_locks = BTreeSet::new();
+    records.map(|record| record.htlc.lock.hash).filter(|hash| !hash.is_part() || part_locks.insert(*hash)).count()
+}
+
+/// Returns how often the paid ones among `last_hops` have delivered `amount` in full.
+pub(super) fn count_full_payments(last_hops: &[Hop], amount: Msat) -> usize {
+    let paid_records = || last_hops.iter().map(|(_, record)| *record).filter(|record| record.is_paid);
+    let sum_parts = |hash: LockHash| -> Msat {
+        paid_records().filter(|record| record.htlc.lock.hash == hash).map(|record| record.htlc.amount).sum()
+    };
+    let is_full = |hash: LockHash| !hash.is_part() || sum_parts(hash) >= amount;
+    count_attempts(paid_records().filter(|record| is_full(record.htlc.lock.hash)))
+}
+
+impl Checker {
+    pub(super) fn check_parts(&self, world: &World) -> CheckResult {
+        for (hash, first_hops) in self.group_parts() {
+            let (direction, first) = first_hops[0];
+            let amount = self.payments_by_onion[&first.onion_id].amount;
+            let hops = self.list_htlcs().filter(|(_, record)| record.htlc.lock.hash == hash);
+            let last_hops = hops.filter(|(_, record)| record.next_onion_id.is_none() && record.payment_hash.is_some());
+            let delivered: Msat = last_hops.filter(|hop| hop.1.is_paid).map(|hop| hop.1.htlc.amount).sum();
+            ensure!(
+                delivered == Msat::ZERO || delivered == amount || self.may_pay_other_amount(world, &first_hops),
+                "every part or none",
+                "the parts of node {} with {hash:?} have delivered {delivered} of {amount} msat",
+                direction.payer
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns whether a cheater has released a part of the attempt with `hash`, or has misled a node into that.
+    pub(super) fn may_lack_paid_part(&self, world: &World, hash: LockHash) -> bool {
+        self.group_parts().get(&hash).is_some_and(|first_hops| self.has_misled_part(world, first_hops))
+    }
+
+    pub(super) fn count_parts(&self, world: &World, coverage: &mut Coverage) {
+        for first_hops in self.group_parts().into_values() {
+            let is_paid = first_hops.iter().any(|hop| hop.1.is_paid);
+            for (situation, is_reached) in [
+                (Situation::PaymentInParts, is_paid),
+                (Situation::RegisteredParts, is_paid && first_hops[0].1.is_registered_in_time(world)),
+                (Situation::ReplacedPart, is_paid && first_hops.iter().any(|hop| !hop.1.is_paid)),
+                (Situation::FailedParts, !is_paid),
+            ] {
+                coverage.add(situation, is_reached.into());
+            }
+        }
+    }
+
+    /// Returns the first hops of each attempt in parts.
+    fn group_parts(&self) -> BTreeMap<LockHash, Vec<Hop<'_>>> {
+        let mut attempts = BTreeMap::<_, Vec<_>>::new();
+        for hop @ (_, record) in self.list_htlcs().filter(|(_, record)| record.htlc.lock.hash.is_part()) {
+            if self.payments_by_onion.contains_key(&record.onion_id) {
+                attempts.entry(record.htlc.lock.hash).or_default().push(hop);
+            }
+        }
+        attempts
+    }
+
+    /// The exceptions for the attempt of `first_hops`, from the limits in docs/protocol.md.
+    fn may_pay_other_amount(&self, world: &World, first_hops: &[Hop]) -> bool {
+        let (direction, first) = first_hops[0];
+        let has_lost_settle =
+            !first.is_registered_in_time(world) && self.has_lost_writes(direction.payer, first.added_at_ms..=u64::MAX);
+        // The checker lacks the parts whose first hop was lost at both ends.
+        has_lost_settle || self.may_contradict_itself(direction.payer) || self.has_misled_part(world, first_hops)
+    }
+
+    /// Returns whether a part has an unreliable hop, a release from a hidden rollback, or a forwarder that may keep its amount.
+    fn has_misled_part(&self, world: &World, first_hops: &[Hop]) -> bool {
+        first_hops.iter().flat_map(|hop| self.list_route(*hop)).any(|hop @ (_, record)| {
+            !self.is_hop_reliable(hop)
+                || (record.next_scid.is_some_and(|scid| !self.is_reliable(scid))
+                    && self.find_htlcs(record.next_onion_id).next().is_none())
+                || record.is_released_unknowingly
+                || (record.is_paid && record.next_onion_id.is_some() && self.may_keep_payment(world, hop))
+        })
+    }
+}
