@@ -1,7 +1,8 @@
 //! The options and views of a node's own payments.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_admission::Headroom;
-use sablewire_proto::{Msat, NodeId, PaymentHash, Preimage, Tick, Timestamp};
+use sablewire_proto::{Msat, NodeId, PaymentHash, Preimage, Scid, Tick, Timestamp};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -67,7 +68,7 @@ pub struct PaymentView {
     pub amount_msat: Msat,
     pub status: PaymentStatus,
     pub attempt_count: u32,
-    /// Of the last attempt.
+    /// Of the last attempt, or of its longest part.
     pub hop_count: u32,
     /// 0 unless settled.
     pub success_fee_msat: Msat,
@@ -81,8 +82,34 @@ pub struct PaymentView {
     /// The limit that no remaining route met, if that ended the payment: `connectivity`, `hop_count`, `local_balance`,
     /// `channel_maximum`, `channel_minimum`, `upfront_fee_rate`, `expiry` or `fee`.
     pub route_limit: Option<Box<str>>,
+    /// Those in flight, those that have paid, or the last one that has failed. A payment in parts has several. It is empty
+    /// for a payment that an earlier release has finished.
+    #[serde(default)]
+    pub routes: Vec<PaymentRoute>,
+    /// Where the route of a failed payment has failed. Null if the sender itself could not start an attempt.
+    pub failed_hop: Option<FailedHop>,
     pub created_at_ms: Timestamp,
     pub resolved_at_ms: Option<Timestamp>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, JsonSchema)]
+pub struct PaymentRoute {
+    /// What the receiver gets.
+    pub amount_msat: Msat,
+    /// What the forwarders get if the route is paid.
+    pub success_fee_msat: Msat,
+    /// The channels from the sender on. A forwarder may have used a parallel one.
+    pub scids: Vec<Scid>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, JsonSchema)]
+pub struct FailedHop {
+    /// The index of `scid` in the route.
+    pub hop_index: u32,
+    /// The channel that has not carried the HTLC, or the last one if the receiver has refused it.
+    pub scid: Scid,
+    /// The node that has reported the failure. For an `unreadable_failure`, it or the node before it is at fault.
+    pub node_id: NodeId,
 }
 
 pub fn validate_idempotency_key(key: &str) -> Result<(), String> {

@@ -231,6 +231,10 @@ impl LiquidityTable {
         }
     }
 
+    pub fn remove_bounds(&mut self, (pair, scid): Hop) {
+        self.entries.get_mut(&pair).into_iter().for_each(|channels| channels.retain(|entry| entry.0 != scid));
+    }
+
     pub fn remove_expired(&mut self, now: Timestamp) {
         if !self.is_empty() && compute_confidence(now, self.last_failure_at) == 0.0 {
             self.entries = HashMap::default();

@@ -2,7 +2,7 @@
 
 use std::{mem::take, sync::Arc};
 
-use sablewire_proto::{Msat, NodeId, Scid, Timestamp};
+use sablewire_proto::{Msat, NodeId, Scid, Timestamp, graph::GraphUpdate};
 
 use crate::{
     cache::RouteCache,
@@ -41,6 +41,20 @@ impl Router {
     pub fn replace_graph(&mut self, graph: GraphOverlay) {
         self.knowledge = take(&mut self.knowledge).remap_nodes(&self.graph, &graph);
         (self.graph, self.cache) = (graph, RouteCache::default());
+    }
+
+    /// Changes the graph. A channel with a new capacity has been spliced, so its learned bounds no longer hold.
+    pub fn apply_update(&mut self, update: GraphUpdate) {
+        if let GraphUpdate::UpsertChannel(channel) = &update
+            && !self.knowledge.liquidity.is_empty()
+            && self.graph.find_channel(channel.scid).is_some_and(|previous| previous.capacity != channel.capacity)
+            && let [Some(first), Some(second)] = channel.nodes.map(|node_id| self.graph.find_node_index(&node_id))
+        {
+            for pair in [(first, second), (second, first)] {
+                self.knowledge.liquidity.remove_bounds((pair, channel.scid));
+            }
+        }
+        self.graph.apply_update(update);
     }
 
     /// Returns a route of low cost that meets every limit of `query` and repeats no node.

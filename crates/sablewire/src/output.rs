@@ -138,6 +138,9 @@ fn collect_fields(path: &str, value: &Value, rows: &mut Vec<Vec<String>>) {
         Value::Object(fields) => {
             fields.iter().for_each(|(name, value)| collect_fields(&format!("{path}.{name}"), value, rows))
         }
+        Value::Array(items) if items.first().is_some_and(Value::is_object) => {
+            items.iter().enumerate().for_each(|(index, item)| collect_fields(&format!("{path}.{index}"), item, rows))
+        }
         _ => rows.push(vec![path.trim_start_matches('.').to_owned(), format_cell(value)]),
     }
 }

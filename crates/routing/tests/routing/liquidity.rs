@@ -97,3 +97,15 @@ fn resolve_route_avoids_a_parallel_channel_that_lacks_the_balance() {
     record_attempt(&mut router, &[(1, 1), (2, 2)], SECOND_HOP_DEPLETED);
     assert_eq!(resolve_scids(&router, &query, [1, 2]), [1, 3]);
 }
+
+#[test]
+fn splice_ends_the_memory_of_a_failure() {
+    for (added_capacity, expected) in [(Msat::ZERO, [1, 3]), (AMOUNT, [1, 2])] {
+        let mut router = build_parallel_channels();
+        record_attempt(&mut router, &[(1, 1), (2, 2)], SECOND_HOP_DEPLETED);
+        let mut channel = router.graph.find_channel(Scid(2)).unwrap();
+        channel.capacity += added_capacity;
+        router.apply_update(GraphUpdate::UpsertChannel(channel));
+        assert_eq!(find_scids(&mut router, &RouteQuery { amount: AMOUNT, ..build_query(0, 2) }).unwrap(), expected);
+    }
+}

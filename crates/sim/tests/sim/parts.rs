@@ -2,7 +2,8 @@
 
 use sablewire_admission::PolicyKind;
 use sablewire_api::{
-    HoldAction, HtlcState, InvoiceRequest, InvoiceStatus, PaymentOptions, PaymentStatus, PaymentView, PeerLimits,
+    FailedHop, HoldAction, HtlcState, InvoiceRequest, InvoiceStatus, PaymentOptions, PaymentStatus, PaymentView,
+    PeerLimits,
 };
 use sablewire_proto::{Msat, Scid, invoice::Invoice, wire::PeerMessage};
 use sablewire_scenario::{FaultAction, NodeIndex};
@@ -52,6 +53,12 @@ fn amount_above_every_route_is_paid_in_parts_without_the_ledger() {
     let mut world = start_diamond();
     let invoice = start_large_payment(&mut world, HoldAction::Settle, 0);
     assert_paid_once(&mut world, &invoice, 1);
+    let view = wait_for_result(&mut world, &invoice, 0);
+    let mut routes: Vec<_> = view.routes.iter().map(|route| route.scids.clone()).collect();
+    routes.sort();
+    assert_eq!(routes, [[AB, BD], [Scid(3), Scid(4)]]);
+    assert_eq!(view.routes.iter().map(|route| route.amount_msat).sum::<Msat>(), LARGE_AMOUNT);
+    assert_eq!(view.routes.iter().map(|route| route.success_fee_msat).sum::<Msat>(), view.success_fee_msat);
     assert_eq!(get_totals(&world, D).received_msat, LARGE_AMOUNT);
     assert_eq!(world.get_ledger_state().registrations().len(), 0);
 }
@@ -92,6 +99,8 @@ fn incomplete_set_times_out_and_leaves_the_invoice_open() {
     let invoice = start_large_payment(&mut world, HoldAction::Settle, 0);
     let view = wait_for_result(&mut world, &invoice, 1000);
     assert_eq!(view.failure_reason.as_deref(), Some("insufficient_balance"));
+    let node_id = world.plan.node_ids[C as usize];
+    assert_eq!(view.failed_hop, Some(FailedHop { hop_index: 1, scid: Scid(4), node_id }));
     assert_promises(&mut world);
     assert_eq!(get_invoice_status(&world, D, &invoice), InvoiceStatus::Open);
     assert_eq!(get_balance(&world, B, BD), DEPOSIT);

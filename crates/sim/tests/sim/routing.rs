@@ -1,7 +1,7 @@
 //! The routes that a sender chooses, and what it reports if there is none.
 
 use sablewire_admission::{AdmissionConfig, PolicyKind};
-use sablewire_api::{HoldAction, InvoiceRequest, PaymentOptions, PaymentStatus, PaymentView};
+use sablewire_api::{FailedHop, HoldAction, InvoiceRequest, PaymentOptions, PaymentRoute, PaymentStatus, PaymentView};
 use sablewire_proto::{Msat, graph::ChannelPolicy};
 use sablewire_scenario::NodeIndex;
 use sablewire_sim::{World, WorldConfig};
@@ -266,6 +266,24 @@ fn deplete_channels(world: &mut World, [payer, payee]: [NodeIndex; 2], channel_c
     for _ in 0..channel_count {
         assert_settled(&complete_payment(world, [payer, payee], DEPOSIT, PaymentOptions::default()), 1);
     }
+}
+
+#[test]
+fn payment_keeps_its_route_and_failing_hop_across_a_restart() {
+    let mut world = start_network(&[[A, B], [B, C]], |config| config.switch.result_batch_size = 1);
+    let mut views = Vec::new();
+    for action in [HoldAction::Settle, HoldAction::Fail] {
+        views.push(complete_request(&mut world, [A, C], build_request(action, 0), PaymentOptions::default()));
+    }
+    let node_id = world.plan.node_ids[C as usize];
+    let expected_route = PaymentRoute { amount_msat: AMOUNT, success_fee_msat: Msat(1100), scids: vec![AB, BC] };
+    for (view, expected_hop) in views.iter().zip([None, Some(FailedHop { hop_index: 1, scid: BC, node_id })]) {
+        assert_eq!((&view.routes[..], view.failed_hop), (std::slice::from_ref(&expected_route), expected_hop));
+    }
+    world.run_for(2000);
+    world.inject_fault(A, sablewire_scenario::FaultAction::Kill, 0);
+    world.run_for(1000);
+    assert_eq!(world.find_switch(A).unwrap().list_payments(0).collect::<Vec<_>>(), views);
 }
 
 #[test]

@@ -41,7 +41,7 @@ impl Switch {
 
     pub(super) fn apply_graph_updates(&mut self, version: u64, updates: Vec<GraphUpdate>) {
         self.ledger.graph.version = version;
-        updates.into_iter().for_each(|update| self.router.graph.apply_update(update));
+        updates.into_iter().for_each(|update| self.router.apply_update(update));
         self.add_unpublished_policies_to_graph();
         self.resume_graph_waiters();
     }

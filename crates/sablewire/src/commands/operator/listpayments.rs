@@ -46,6 +46,8 @@ pub fn run(arguments: Arguments) -> CommandResult {
         ("ATTEMPTS", "/attempt_count"),
         ("FAILURE", "/failure_reason"),
         ("IDEMPOTENCY_KEY", "/idempotency_key"),
+        ("FAILED_SCID", "/failed_hop/scid"),
+        ("RECEIVER", "/receiver"),
     ];
     arguments.format.print_page_with_option(&page, columns, index_option)
 }

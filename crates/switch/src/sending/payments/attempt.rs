@@ -215,7 +215,10 @@ impl ActivePayment {
             | ForwardError::Draining
             | ForwardError::LedgerUnreachable
             | ForwardError::ExpiryOutOfRange { .. } => Step::Fail(reason),
-            _ => self.exclude_channel(scid, reason),
+            _ => {
+                self.failed_route = Default::default();
+                self.exclude_channel(scid, reason)
+            }
         }
     }
 
@@ -228,6 +231,7 @@ impl ActivePayment {
         failure: Failure,
         expiry_code: Option<FailureCode>,
     ) -> Step {
+        self.record_failed_hop(context.node_id, attempt, failure, expiry_code.is_some());
         self.handle_quote(context, router, attempt, failure).unwrap_or_else(|| match expiry_code {
             Some(code) => self.interpret_expiry(context, router, attempt, 0, code),
             None => self.interpret_failure(context, router, attempt, failure),

@@ -10,6 +10,7 @@ mod request_checks;
 mod reservation;
 mod restarts;
 mod route;
+mod route_history;
 mod send_window;
 mod slow_peers;
 mod split;
@@ -431,6 +432,7 @@ impl OutboundPayments {
     pub fn resolve_payment(&mut self, context: &mut Context, index: u64, state: PaymentState) {
         self.withheld_failures.remove(&index);
         let Some(record) = self.history.get_mut(index).filter(|record| record.active().is_some()) else { return };
+        record.extension.routes = record.active().expect("the payment is active").summarize_routes(&state);
         (record.state, record.resolved_at) = (state, Some(context.clock.wall_time()));
         let record = self.history.update_feed(index, true);
         context.outbox.push_durable(Output::PaymentResolved(Box::new(record.to_view())));

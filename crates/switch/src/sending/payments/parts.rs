@@ -211,7 +211,10 @@ impl OutboundPayments {
         let failure = packet.clone().map_or(Failure::new(0, expiry_code), |packet| packet.decrypt(&attempt.secrets));
         if failure.code == Some(FailureCode::PartsTimeout) && failure.hop_index + 1 == attempt.hops.len() {
             set.payment_id = None;
-            active.last_failure.get_or_insert_with(|| FailureCode::PartsTimeout.as_str().into());
+            if active.last_failure.is_none() {
+                active.last_failure = Some(FailureCode::PartsTimeout.as_str().into());
+                active.record_failed_hop(context.node_id, &attempt, failure, false);
+            }
             let outcome = AttemptOutcome::Failed { hop_count: attempt.hops.len() };
             router.record_attempt(now, &attempt.hops, part.amount, outcome);
             // The part that ends last has arrived last.

@@ -18,6 +18,7 @@ use super::{
     parts::PartState,
     prepayment::QuoteHistory,
     restarts::RestartWaits,
+    route_history::RouteHistory,
 };
 use crate::{
     accounting::{FeedIndex, HistoryEntry, ResultClass},
@@ -54,6 +55,7 @@ pub(crate) struct PaymentRecord {
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct PaymentExtension {
     pub result_index: FeedIndex,
+    pub routes: RouteHistory,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -112,6 +114,9 @@ pub(crate) struct ActivePayment {
     /// An attempt in parts is here, and not in `attempt`.
     #[borsh(skip)]
     pub parts: PartState,
+    /// That of `last_failure`, unless this node has refused the attempt itself.
+    #[borsh(skip)]
+    pub failed_route: RouteHistory,
 }
 
 /// The request's options, with their defaults applied.
@@ -215,6 +220,7 @@ impl ActivePayment {
             deadline_history: DeadlineHistory::default(),
             quote_history: QuoteHistory::default(),
             restart_waits: RestartWaits::default(),
+            failed_route: RouteHistory::None,
             parts: PartState::new(options.max_parts.and_then(|count| count.try_into().ok())),
         };
         if options.max_expiry_tick.is_some() {
@@ -287,6 +293,7 @@ impl PaymentRecord {
             PaymentState::Failed { reason, .. } => (PaymentStatus::Failed, None, Msat::ZERO, Some(reason.clone())),
             PaymentState::OutcomeUnknown => (PaymentStatus::Pending, None, Msat::ZERO, Some(OUTCOME_UNKNOWN.into())),
         };
+        let (routes, failed_hop) = self.describe_routes();
         PaymentView {
             index: self.index,
             result_index: self.extension.result_index.get(),
@@ -305,6 +312,8 @@ impl PaymentRecord {
                 PaymentState::Failed { route_limit, .. } => route_limit.clone(),
                 _ => None,
             },
+            routes,
+            failed_hop,
             created_at_ms: self.created_at,
             resolved_at_ms: self.resolved_at,
         }
