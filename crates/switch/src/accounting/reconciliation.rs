@@ -85,18 +85,18 @@ impl Switch {
         for link in self.state.links.iter() {
             funds_msat += self.measure_channel_funds(link, &mut is_exact);
         }
+        funds_msat += to_signed(self.state.payments.sum_unbooked_parts());
         // The settle is signed or paid, and is booked once it is confirmed.
         for (key, settle) in self.state.own_settles.iter() {
-            let attempt = self
-                .state
-                .payments
-                .get_active(settle.payment_index)
-                .and_then(|active| Some((active, active.attempt.as_ref()?)));
-            funds_msat += match (self.state.circuits.get_outgoing(*key), attempt) {
+            let active = self.state.payments.get_active(settle.payment_index);
+            funds_msat += match (
+                self.state.circuits.get_outgoing(*key),
+                active.and_then(|active| active.find_first_amount(*key)),
+            ) {
                 (Some(outgoing), _) if matches!(outgoing.state, OutgoingState::Settling(_)) => {
                     to_signed(outgoing.htlc.amount)
                 }
-                (None, Some((active, attempt))) => to_signed(active.invoice.amount_msat + attempt.success_fee),
+                (None, Some(amount)) => to_signed(amount),
                 _ => 0,
             };
         }

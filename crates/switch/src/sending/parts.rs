@@ -109,7 +109,8 @@ impl Switch {
         if let Some(PartBooking { amount, success_fee, unpaid_amount }) =
             state.payments.review_parts(context, state.recovery.lost_period(), router, index)
         {
-            state.accounting.book_payment(amount, success_fee);
+            let record = state.payments.history().get(index).expect("the payment was just active");
+            state.accounting.book_payment(record.to_movement(), amount, success_fee);
             state.accounting.book_surplus(unpaid_amount);
         }
     }

@@ -155,10 +155,19 @@ impl ActivePayment {
         self.attempt.as_ref().map(|attempt| attempt.hops[0].0).or_else(find_part_scid)
     }
 
+    /// Returns the amount of the HTLC `key` of this payment.
+    pub fn find_first_amount(&self, key: HtlcKey) -> Option<Msat> {
+        let amount = self.find_part(key).map_or(self.invoice.amount_msat, |part| part.amount);
+        Some(amount + self.find_attempt(key)?.success_fee)
+    }
+
+    fn find_part(&self, key: HtlcKey) -> Option<&Part> {
+        self.parts.set.as_ref()?.parts.iter().find(|part| part.key == key)
+    }
+
     /// Returns the route of the HTLC `key` of this payment.
     pub fn find_attempt(&self, key: HtlcKey) -> Option<&Attempt> {
-        let find_part = || Some(&self.parts.set.as_ref()?.parts.iter().find(|part| part.key == key)?.attempt);
-        self.attempt.as_ref().or_else(find_part)
+        self.attempt.as_ref().or_else(|| Some(&self.find_part(key)?.attempt))
     }
 }
 
@@ -180,6 +189,13 @@ impl OutboundPayments {
 
     pub(super) fn get_part_set_mut(&mut self, index: u64) -> Option<&mut PartSet> {
         self.get_active_mut(index)?.parts.set.as_deref_mut()
+    }
+
+    /// Returns what the paid parts of pending payments have cost. A payment is booked with its last part.
+    pub fn sum_unbooked_parts(&self) -> Msat {
+        let sets = self.history.list_live().filter_map(|record| record.active()?.parts.set.as_deref());
+        let paid_parts = sets.flat_map(|set| &set.parts).filter(|part| part.is_paid);
+        paid_parts.map(|part| part.amount + part.attempt.success_fee).sum()
     }
 
     pub fn restore_parts(&mut self, index: u64, mut state: PartState) {

@@ -132,6 +132,7 @@ impl OutboundPayments {
     ) -> Vec<PlannedAttempt> {
         let Some(record) = self.history.get(index) else { return Vec::new() };
         let Some(payment) = record.active() else { return Vec::new() };
+        let attempt_count = record.attempt_count;
         let success_fee = payment.parts.set.as_ref().map_or(Msat::ZERO, |set| set.sum_success_fees());
         let fee_budget = payment.terms.fee_limit.saturating_sub(record.upfront_fee).saturating_sub(success_fee);
         let (secret, routes) = match payment.parts.set.as_deref() {
@@ -169,7 +170,10 @@ impl OutboundPayments {
         };
         set.payment_id.take_if(|_| set.sent_count > 0 && (routes.is_empty() || routes.iter().any(is_too_late)));
         let Some(terms) = Some(set.deadline).zip(set.payment_id) else { return Vec::new() };
-        let plan_part = |route| active.plan_onion(context, route, None, Some(terms)).with_lock_hash(hash);
+        let plan_part = |mut route| {
+            active.mark_avoidable_hops(&mut route, attempt_count);
+            active.plan_onion(context, route, None, Some(terms)).with_lock_hash(hash)
+        };
         routes.into_iter().map(plan_part).collect()
     }
 
