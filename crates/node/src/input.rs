@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_host::HostRoute;
 use sablewire_ledger_client::ClientEvent;
 use sablewire_proto::{NodeId, ledger::NodeGrant, proof::Signed};
-use sablewire_switch::VerifiedMessage;
+use sablewire_switch::{OnionJobOutcome, VerifiedMessage};
 use sablewire_transport::Connection;
 use tokio::{sync::OwnedSemaphorePermit, time::Instant};
 
@@ -40,6 +40,8 @@ pub enum Input {
         peer: NodeId,
         is_unreachable: bool,
     },
+    /// It does not wait behind the API calls that caused it.
+    Onions(OnionJobOutcome),
     Graph(Box<sablewire_graph::GraphChange>),
     Ledger(Box<ClientEvent>),
 }

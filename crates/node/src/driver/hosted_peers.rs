@@ -3,7 +3,7 @@
 //! Their TCP connection carries the handshake, and the messages until their [`HostedStream`] opens. It then shows only
 //! its end.
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
 use anyhow::anyhow;
 use foldhash::HashMap;
@@ -17,10 +17,15 @@ use super::{
     shared_batch::{BatchItem, SharedBatch},
     tracer::Path,
 };
-use crate::input::{Candidate, Input};
+use crate::{
+    input::{Candidate, Input},
+    limits::MAX_INPUT_COUNT,
+};
 
 /// A buffer frees the capacity that a larger burst has left.
 const MAX_RETAINED_MESSAGE_COUNT: usize = 1024;
+/// Each has at most one ring of input. With only two, the workers would idle whenever one has few adds.
+const MAX_SHARED_BATCH_COUNT: usize = 4;
 
 /// A delivery that is not verified yet.
 enum Arrival {
@@ -42,8 +47,8 @@ pub struct HostedPeers {
     /// By `own_route_id`.
     node_ids: HashMap<u64, NodeId>,
     arrivals: Vec<Arrival>,
-    /// The arrivals that workers verify while the driver handles earlier ones.
-    shared_arrivals: Option<Arc<SharedBatch<Arrival>>>,
+    /// The arrivals that workers verify while the driver handles earlier ones, oldest first.
+    shared_arrivals: VecDeque<Arc<SharedBatch<Arrival>>>,
     committed_messages: Vec<(NodeId, PeerMessage)>,
     outgoing_messages: Vec<OutgoingMessage>,
 }
@@ -60,7 +65,7 @@ impl HostedPeers {
 
     /// Returns whether the next cycle has input without a further delivery.
     pub fn has_shared_batch(&self) -> bool {
-        self.shared_arrivals.is_some()
+        !self.shared_arrivals.is_empty()
     }
 
     /// If `is_ordered`, the peer receives `message` only once every submitted record is durable.
@@ -153,23 +158,35 @@ impl Driver {
         }
     }
 
-    /// Appends the messages that the host daemon has delivered to `inputs`. Workers verify a large batch for the next cycle.
+    /// Appends the messages that the host daemon has delivered to `inputs`. Workers verify a large batch for a later cycle.
     pub(super) fn receive_hosted_messages(&mut self, inputs: &mut Vec<Input>) -> anyhow::Result<()> {
         let address = self.storage.get_host_session().map(|session| session.get_address());
         // The previous session may have lost messages in both directions.
         if mem::replace(&mut self.hosted.address, address) != address {
-            self.hosted.shared_arrivals = None;
+            self.hosted.shared_arrivals.clear();
             self.disconnect_all_peers(&"the host daemon has restarted");
         }
         if address.is_none() {
             return Ok(());
         }
-        self.read_deliveries()?;
-        let HostedPeers { arrivals, shared_arrivals, .. } = &mut self.hosted;
-        if let Some(batch) = mem::replace(shared_arrivals, SharedBatch::start(&self.network, arrivals)) {
-            batch.finish(inputs);
+        if self.hosted.shared_arrivals.len() < MAX_SHARED_BATCH_COUNT {
+            self.read_deliveries()?;
         }
+        let HostedPeers { arrivals, shared_arrivals, .. } = &mut self.hosted;
+        let has_earlier_batch = !shared_arrivals.is_empty();
+        let new_batch = SharedBatch::start(&self.network, arrivals, shared_arrivals);
+        shared_arrivals.extend(new_batch);
         inputs.extend(arrivals.drain(..).map(|arrival| arrival.process(&self.network.codec)));
+        // The driver verifies only when it has nothing else to do, and one chunk at a time.
+        while let Some(batch) = shared_arrivals.front().filter(|_| has_earlier_batch)
+            && inputs.len() < MAX_INPUT_COUNT
+            && (batch.is_finished()
+                || self.network.workers.count_threads() == 0
+                || (inputs.is_empty() && !batch.process_next_chunk()))
+        {
+            batch.finish(inputs);
+            shared_arrivals.pop_front();
+        }
         arrivals.shrink_to(MAX_RETAINED_MESSAGE_COUNT);
         // These messages can acknowledge records whose write the node has slept through.
         self.dispatch_durable_outputs().map(drop)
@@ -241,7 +258,7 @@ impl Driver {
         let Some(session) = self.storage.get_host_session().filter(|_| !messages.is_empty()) else {
             return messages.clear();
         };
-        match SharedBatch::start(&self.network, messages) {
+        match SharedBatch::start(&self.network, messages, &VecDeque::new()) {
             Some(batch) => batch.finish(messages),
             None => messages.iter_mut().for_each(|outgoing| self.network.codec.sign(&mut outgoing.message)),
         }

@@ -128,7 +128,7 @@ impl Driver {
             dispatched_sequence: Sequence::default(),
             committed_replies: VecDeque::new(),
             readers: Vec::new(),
-            onion_workers: OnionWorkers::new(results.driver.clone()),
+            onion_workers: OnionWorkers::new(network.inputs.clone()),
             worker_demand: WorkerDemand::default(),
             results,
             tracer: Tracer::new(network.trace_interval),
@@ -332,6 +332,7 @@ impl Driver {
     fn handle_input(&mut self, input: Input) {
         match input {
             Input::DialEnded { peer, is_unreachable } => self.end_dial(peer, is_unreachable),
+            Input::Onions(outcome) => self.finish_onion_job(outcome),
             Input::Graph(change) => self.apply_graph_change(*change),
             _ if self.network.is_isolated() => {}
             Input::PeerConnected(candidate) => self.adopt_connection(candidate),

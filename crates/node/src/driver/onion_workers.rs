@@ -1,11 +1,11 @@
 //! Builds a busy sender's onions on blocking threads, which start on demand and exit when idle.
 
 use sablewire_proto::Timestamp;
-use sablewire_switch::Switch;
-use tokio::task;
+use sablewire_switch::{OnionJobOutcome, Switch};
+use tokio::{sync::mpsc, task};
 
-use super::{Driver, DriverHandle};
-use crate::affinity::CORE_COUNT;
+use super::Driver;
+use crate::{affinity::CORE_COUNT, input::Input};
 
 /// Four threads build about 100,000 onions a second, which is more than the driver can send.
 pub const MAX_ONION_WORKER_COUNT: usize = 4;
@@ -16,7 +16,7 @@ const PERIOD_MS: u64 = 100;
 const MIN_PAYMENTS_PER_PERIOD: usize = 200;
 
 pub struct OnionWorkers {
-    driver: DriverHandle,
+    inputs: mpsc::Sender<Input>,
     running_count: usize,
     period_start: Timestamp,
     /// Of the previous period and of the current one.
@@ -24,8 +24,8 @@ pub struct OnionWorkers {
 }
 
 impl OnionWorkers {
-    pub fn new(driver: DriverHandle) -> Self {
-        Self { driver, running_count: 0, period_start: Timestamp(0), payment_counts: [0; 2] }
+    pub fn new(inputs: mpsc::Sender<Input>) -> Self {
+        Self { inputs, running_count: 0, period_start: Timestamp(0), payment_counts: [0; 2] }
     }
 
     /// Counts a new payment, and returns whether the node is busy enough for jobs.
@@ -51,19 +51,18 @@ impl OnionWorkers {
             && let Some(job) = switch.start_onion_job(attempt_count)
         {
             self.running_count += 1;
-            let calls = self.driver.calls.clone();
-            task::spawn_blocking(move || {
-                let outcome = job.run();
-                let _ = calls.blocking_send(Box::new(move |driver| {
-                    driver.onion_workers.running_count -= 1;
-                    driver.switch.finish_onion_job(outcome);
-                }));
-            });
+            let inputs = self.inputs.clone();
+            task::spawn_blocking(move || _ = inputs.blocking_send(Input::Onions(job.run())));
         }
     }
 }
 
 impl Driver {
+    pub(super) fn finish_onion_job(&mut self, outcome: OnionJobOutcome) {
+        self.onion_workers.running_count -= 1;
+        self.switch.finish_onion_job(outcome);
+    }
+
     /// Call it for each new payment. It decides where the next onions are built.
     pub fn record_payment(&mut self) {
         let is_busy = self.onion_workers.record_payment(self.now);
@@ -77,7 +76,7 @@ mod tests {
 
     #[test]
     fn jobs_follow_the_payment_rate() {
-        let mut workers = OnionWorkers::new(DriverHandle { calls: tokio::sync::mpsc::channel(1).0 });
+        let mut workers = OnionWorkers::new(mpsc::channel(1).0);
         for (second, payments_per_ms, expected) in [(1, 1, false), (2, 3, true), (3, 1, false), (4, 3, true)] {
             let times = (0..1000 * payments_per_ms).map(|index| Timestamp(1000 * second + index / payments_per_ms));
             let results: Vec<_> = times.map(|time| workers.record_payment(time)).collect();

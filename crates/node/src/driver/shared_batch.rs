@@ -2,6 +2,7 @@
 //! worker to be scheduled, only for the chunks that workers have started.
 
 use std::{
+    collections::VecDeque,
     mem,
     sync::{
         Arc, Mutex,
@@ -36,15 +37,16 @@ pub struct SharedBatch<T: BatchItem> {
     codec: MessageCodec,
     chunks: Vec<Mutex<Chunk<T>>>,
     next_index: AtomicUsize,
+    finished_count: AtomicUsize,
 }
 
 impl<T: BatchItem> SharedBatch<T> {
-    /// Takes `items`, unless the node has no workers or the work is too little to share.
-    pub fn start(network: &Network, items: &mut Vec<T>) -> Option<Arc<Self>> {
+    /// Takes `items`, if there is enough work to share with the node's workers, or if `earlier_batches` precede them.
+    pub fn start(network: &Network, items: &mut Vec<T>, earlier_batches: &VecDeque<Arc<Self>>) -> Option<Arc<Self>> {
         let thread_count = network.workers.count_threads();
         let total_count = if thread_count == 0 { 0 } else { items.iter().map(T::count_operations).sum() };
         let worker_count = thread_count.min(total_count / OPERATIONS_PER_WORKER);
-        if worker_count == 0 {
+        if items.is_empty() || (worker_count == 0 && earlier_batches.is_empty()) {
             return None;
         }
         let (mut chunks, mut chunk_items, mut operation_count) = (Vec::new(), Vec::new(), 0);
@@ -57,11 +59,12 @@ impl<T: BatchItem> SharedBatch<T> {
                 operation_count = 0;
             }
         }
-        let batch = Arc::new(Self { codec: network.codec.clone(), chunks, next_index: 0.into() });
-        for _ in 0..worker_count {
-            let batch = Arc::clone(&batch);
+        let batch =
+            Arc::new(Self { codec: network.codec.clone(), chunks, next_index: 0.into(), finished_count: 0.into() });
+        for _ in 0..worker_count.max(thread_count.min(1)) {
+            let batches: Vec<_> = earlier_batches.iter().chain([&batch]).cloned().collect();
             network.workers.spawn_task(async move {
-                while batch.process_next_chunk() {
+                while batches.iter().any(|batch| batch.process_next_chunk()) {
                     task::yield_now().await;
                 }
             });
@@ -78,9 +81,17 @@ impl<T: BatchItem> SharedBatch<T> {
         }
     }
 
-    fn process_next_chunk(&self) -> bool {
-        let chunk = self.chunks.get(self.next_index.fetch_add(1, Relaxed));
-        chunk.inspect(|chunk| _ = chunk.lock().unwrap().process_items(&self.codec)).is_some()
+    /// Returns whether [`Self::finish`] would return at once.
+    pub fn is_finished(&self) -> bool {
+        self.finished_count.load(Relaxed) == self.chunks.len()
+    }
+
+    /// Returns false if every chunk has been started.
+    pub fn process_next_chunk(&self) -> bool {
+        let Some(chunk) = self.chunks.get(self.next_index.fetch_add(1, Relaxed)) else { return false };
+        chunk.lock().unwrap().process_items(&self.codec);
+        self.finished_count.fetch_add(1, Relaxed);
+        true
     }
 }
 
