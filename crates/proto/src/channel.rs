@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    HtlcId, MAX_AMOUNT, MAX_PROOF_HTLC_COUNT, Msat, NodeId, Scid, Side,
+    HtlcId, LockHash, MAX_AMOUNT, MAX_PROOF_HTLC_COUNT, Msat, NodeId, Scid, Side,
     crypto::Keyring,
     proof::{ChannelEvidence, DirectionEvidence, Htlc, HtlcSetHasher, Proof, ProofHeader, Release, Signed},
     splice::SpliceTotals,
@@ -186,6 +186,15 @@ impl Channel {
     }
 
     pub fn validate_incoming_update(&self, update: &Update) -> Result<Ordering, Violation> {
+        self.validate_hashed_update(update, &[])
+    }
+
+    /// `opened_locks` has [`RemovalKind::compute_opened_lock`] of the first removals, or of none.
+    pub fn validate_hashed_update(
+        &self,
+        update: &Update,
+        opened_locks: &[Option<LockHash>],
+    ) -> Result<Ordering, Violation> {
         let (previous, header) = (&self.incoming.proof, &update.delta.header.body);
         let previous_sequence = previous.header.body.sequence;
         if header.sequence == previous_sequence && *header != previous.header.body {
@@ -205,7 +214,7 @@ impl Channel {
         if self.compute_balance(self.side.opposite(), totals, self.outgoing.proof.header.body.transferred) < 0 {
             return Err(Violation::BalanceExceeded(header.sequence));
         }
-        for removal in &update.delta.removals {
+        for (index, removal) in update.delta.removals.iter().enumerate() {
             let lock = previous.find_htlc(removal.id).ok_or(Violation::UnknownRemoval(removal.id))?.lock;
             let is_released = || self.incoming.release.body.contains(removal.id);
             let is_expired = || update.statements.iter().any(|statement| statement.body.locks.contains(&lock));
@@ -217,7 +226,8 @@ impl Channel {
                 | RemovalKind::SettledAttempt(..)
                 | RemovalKind::SettledWithDeadline(..)
                 | RemovalKind::SettledPart(..) => {
-                    removal.kind.opening().is_some_and(|opening| opening.compute_lock_hash() == lock.hash)
+                    opened_locks.get(index).copied().unwrap_or_else(|| removal.kind.compute_opened_lock())
+                        == Some(lock.hash)
                 }
             };
             if !is_justified {

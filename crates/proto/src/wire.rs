@@ -75,6 +75,10 @@ impl RemovalKind {
         }
     }
 
+    pub fn compute_opened_lock(self) -> Option<crate::LockHash> {
+        self.opening().map(|opening| opening.compute_lock_hash())
+    }
+
     /// Returns `None` unless the removal pays the HTLC.
     pub fn opening(self) -> Option<Opening> {
         match self {

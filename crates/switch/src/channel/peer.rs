@@ -1,7 +1,7 @@
 //! Peer connections and the messages that arrive on them.
 
 use sablewire_proto::{
-    CircuitTag, HtlcId, NodeId, Scid,
+    CircuitTag, HtlcId, LockHash, NodeId, Scid,
     channel::{Ordering, Violation},
     ledger::{CloseReason, NodeGrant},
     lock::Opening,
@@ -16,7 +16,7 @@ use crate::{
     forwarding::HtlcKey,
     ledger::ConnectError,
     recovery::{RebuildError, is_loss_proven_by_peer, plan_rebuild},
-    runtime::{Alert, Output, VerifiedMessage},
+    runtime::{Alert, MessageDigest, Output, VerifiedMessage},
 };
 
 impl Switch {
@@ -87,7 +87,7 @@ impl Switch {
 
     fn dispatch_message(
         &mut self,
-        VerifiedMessage { peer, message, onions }: VerifiedMessage,
+        VerifiedMessage { peer, message, digest }: VerifiedMessage,
     ) -> Result<(), Violation> {
         let scid = message.scid();
         let session = self.state.links.find(scid).filter(|link| link.peer() == peer).map(|link| link.session());
@@ -118,7 +118,7 @@ impl Switch {
             }
             // An opening authenticates itself, and is worth learning in any state.
             (Some(_), PeerMessage::Fulfill { id, opening, timing, .. }) => {
-                self.handle_fulfill(HtlcKey { scid, id }, opening, timing)
+                self.handle_fulfill(HtlcKey { scid, id }, opening, digest.fulfilled_lock, timing)
             }
             (None | Some(Session::Inactive), PeerMessage::Reestablish(_)) => {
                 let connection = self.state.links.find_connection_mut(&peer);
@@ -137,7 +137,7 @@ impl Switch {
             }
             (_, PeerMessage::Shutdown { .. }) => self.start_shutdown(scid, false),
             (Some(Session::Reestablishing { .. }), _) | (_, PeerMessage::Reestablish(_)) => {}
-            (_, PeerMessage::Update(update)) => self.handle_update(*update, onions)?,
+            (_, PeerMessage::Update(update)) => self.handle_update(*update, digest)?,
             (_, PeerMessage::Release { release, failures }) => self.handle_release(scid, release, failures)?,
             (_, PeerMessage::Ping { .. }) => self.state.links.get_mut(scid).receive_ping(&mut self.context),
             (_, PeerMessage::Ack { sequence, .. }) => {
@@ -218,7 +218,7 @@ impl Switch {
         self.state.payments.wake_delayed_payments(&mut self.context);
     }
 
-    fn handle_update(&mut self, update: Update, onions: Vec<Option<PeeledOnion>>) -> Result<(), Violation> {
+    fn handle_update(&mut self, update: Update, digest: MessageDigest) -> Result<(), Violation> {
         let scid = update.delta.header.body.scid;
         let link = self.state.links.get_mut(scid);
         // That is no violation, because the peer can have seen the withdrawal's expiry first.
@@ -227,8 +227,8 @@ impl Switch {
             self.disconnect_peer(scid, "a proof spends the funds of a pending withdrawal");
             return Ok(());
         }
-        match link.receive_update(&update)? {
-            Ordering::Next => self.apply_update(scid, update, onions),
+        match link.receive_update(&update, &digest.opened_locks)? {
+            Ordering::Next => self.apply_update(scid, update, digest.onions),
             Ordering::Duplicate => {}
             Ordering::Gap => self.disconnect_peer(scid, "a proof is out of order"),
         }
@@ -262,16 +262,16 @@ impl Switch {
         self.verify_if_caught_up(scid);
     }
 
-    fn handle_fulfill(&mut self, key: HtlcKey, opening: Opening, timing: Option<RouteTiming>) {
+    fn handle_fulfill(
+        &mut self,
+        key: HtlcKey,
+        opening: Opening,
+        opened_lock: Option<LockHash>,
+        timing: Option<RouteTiming>,
+    ) {
         let link = self.state.links.get_mut(key.scid);
         // An add that is only staged has not reached the peer, so a fulfill for it is a guess.
-        if link
-            .channel()
-            .outgoing
-            .proof
-            .find_htlc(key.id)
-            .is_some_and(|htlc| htlc.lock.hash == opening.compute_lock_hash())
-        {
+        if link.channel().outgoing.proof.find_htlc(key.id).is_some_and(|htlc| Some(htlc.lock.hash) == opened_lock) {
             link.acknowledge_add(&mut self.context, key.id);
             let outgoing = self.state.circuits.get_outgoing(key).filter(|outgoing| outgoing.holds_slot());
             if let Some((outgoing, timing)) = outgoing.zip(timing) {

@@ -1,15 +1,18 @@
 //! The public-key work on peer messages. It needs no channel state, so any thread can do it.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
 use sablewire_proto::{
-    NodeId, Scid,
+    LockHash, MAX_PROOF_HTLC_COUNT, NodeId, Scid,
     crypto::{Keyring, Signable},
     onion::PeeledOnion,
     proof::MAX_STATEMENT_LOCK_COUNT,
     splice::SpliceMessage,
     wire::{Add, AddRouting, MAX_UPDATE_ADD_COUNT, MAX_UPDATE_STATEMENT_COUNT, PeerMessage, Update},
 };
+
+/// Fewer removals do not justify an allocation, and more are invalid.
+const HASHED_REMOVAL_COUNTS: RangeInclusive<usize> = 4..=MAX_PROOF_HTLC_COUNT;
 
 #[derive(Clone)]
 pub struct MessageCodec {
@@ -22,8 +25,18 @@ pub struct MessageCodec {
 pub struct VerifiedMessage {
     pub(crate) peer: NodeId,
     pub(crate) message: PeerMessage,
+    pub(crate) digest: MessageDigest,
+}
+
+/// What the switch needs of a message, and any thread can compute.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct MessageDigest {
     /// One entry for each add of an update; `None` for an invalid onion.
-    pub(crate) onions: Vec<Option<PeeledOnion>>,
+    pub onions: Vec<Option<PeeledOnion>>,
+    /// The lock that each removal of an update opens. It is empty for a small update.
+    pub opened_locks: Vec<Option<LockHash>>,
+    /// The lock that a fulfill opens.
+    pub fulfilled_lock: Option<LockHash>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -36,7 +49,7 @@ pub enum VerifyError {
 
 impl VerifiedMessage {
     pub fn add_count(&self) -> usize {
-        self.onions.len()
+        self.digest.onions.len()
     }
 
     pub fn message(&self) -> &PeerMessage {
@@ -73,7 +86,8 @@ impl MessageCodec {
         if !is_signed {
             return Err(VerifyError::InvalidSignature(message.scid()));
         }
-        let onions = match &mut message {
+        let mut digest = MessageDigest::default();
+        match &mut message {
             PeerMessage::Update(update) => {
                 let keys: Vec<_> = update.routing.iter().map(|routing| routing.onion.ephemeral_key()).collect();
                 let peel = |((add, routing), secret): ((&Add, &mut AddRouting), Option<_>)| {
@@ -82,14 +96,19 @@ impl MessageCodec {
                     routing.onion = onion.next_packet.clone();
                     Some(onion)
                 };
-                std::iter::zip(&update.delta.adds, &mut update.routing)
+                digest.onions = std::iter::zip(&update.delta.adds, &mut update.routing)
                     .zip(keyring.decapsulate_batch(&keys))
                     .map(peel)
-                    .collect()
+                    .collect();
+                if HASHED_REMOVAL_COUNTS.contains(&update.delta.removals.len()) {
+                    digest.opened_locks =
+                        update.delta.removals.iter().map(|removal| removal.kind.compute_opened_lock()).collect();
+                }
             }
-            _ => Vec::new(),
-        };
-        Ok(VerifiedMessage { peer, message, onions })
+            PeerMessage::Fulfill { opening, .. } => digest.fulfilled_lock = Some(opening.compute_lock_hash()),
+            _ => {}
+        }
+        Ok(VerifiedMessage { peer, message, digest })
     }
 
     /// Adds this node's signature to an outgoing message.

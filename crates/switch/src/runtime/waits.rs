@@ -7,7 +7,7 @@ use sablewire_proto::{Scid, Tick};
 
 use crate::{
     forwarding::{HtlcKey, HtlcRef},
-    runtime::NodeTime,
+    runtime::{NodeTime, deadline_map::DeadlineMap},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -41,7 +41,7 @@ const MAX_SMALL_MAP_LENGTH: usize = 48;
 #[derive(Default)]
 pub(crate) struct WaitQueue {
     ready: VecDeque<Task>,
-    deadlines: foldhash::HashMap<Task, Deadline>,
+    deadlines: DeadlineMap,
     by_time: BTreeSet<(NodeTime, Task)>,
     /// The deadlines that are ticks have no index. Nearly all are cancelled, and a scan happens once in a tick at most.
     tick_deadline_count: usize,
@@ -74,7 +74,7 @@ impl WaitQueue {
     }
 
     pub fn cancel(&mut self, task: Task) {
-        if let Some(deadline) = self.deadlines.remove(&task) {
+        if let Some(deadline) = self.deadlines.remove(task) {
             self.remove_from_index(task, deadline);
         }
     }
@@ -92,10 +92,10 @@ impl WaitQueue {
             due_tasks.sort_unstable();
             self.tick_deadline_count -= due_tasks.len();
             for (_, task) in due_tasks {
-                self.deadlines.remove(&task);
+                self.deadlines.remove(task);
                 self.wake(task);
             }
-            self.deadlines.shrink_to(4 * self.deadlines.len());
+            self.deadlines.release_capacity();
             self.max_deadline_count = self.deadlines.len();
             self.update_first_tick();
         }
@@ -130,7 +130,7 @@ impl WaitQueue {
 
     fn list_ticks(&self) -> impl Iterator<Item = (Tick, Task)> {
         self.deadlines.iter().filter_map(|(task, deadline)| match deadline {
-            Deadline::Tick(tick) => Some((*tick, *task)),
+            Deadline::Tick(tick) => Some((tick, task)),
             Deadline::Time(_) => None,
         })
     }

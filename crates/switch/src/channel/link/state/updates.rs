@@ -3,7 +3,7 @@
 use std::{mem::take, sync::Arc};
 
 use sablewire_proto::{
-    HtlcId, MAX_PROOF_HTLC_COUNT, Msat,
+    HtlcId, LockHash, MAX_PROOF_HTLC_COUNT, Msat,
     channel::{Ordering, Violation},
     proof::{Htlc, Release, Signed},
     wire::{Add, MAX_UPDATE_ADD_COUNT, MAX_UPDATE_STATEMENT_COUNT, PeerMessage, Removal, Update},
@@ -121,8 +121,12 @@ impl Link {
     }
 
     /// Applies `update` if it is the next one.
-    pub fn receive_update(&mut self, update: &Update) -> Result<Ordering, Violation> {
-        let ordering = self.channel.validate_incoming_update(update)?;
+    pub fn receive_update(
+        &mut self,
+        update: &Update,
+        opened_locks: &[Option<LockHash>],
+    ) -> Result<Ordering, Violation> {
+        let ordering = self.channel.validate_hashed_update(update, opened_locks)?;
         if ordering == Ordering::Next {
             if self.has_agreed_to_close() {
                 return Err(Violation::UpdateAfterAgreement(update.delta.header.body.sequence));
