@@ -1,4 +1,4 @@
-//! Aligns the executable's segments, so that `huge_pages` can map its code with huge pages.
+//! Aligns the executable's segments, so that a node can map its code with huge pages.
 
 fn main() {
     println!("cargo::rerun-if-changed=build.rs");

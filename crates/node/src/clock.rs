@@ -59,6 +59,9 @@ impl Clock {
 
     /// Cancellation safe.
     pub async fn wait_for_deadline(&mut self) -> io::Result<()> {
+        if self.deadline.is_none() {
+            return std::future::pending().await;
+        }
         // Each expiry is a new epoll edge, so the descriptor is never read.
         self.timer.readable().await?.clear_ready();
         self.deadline = None;

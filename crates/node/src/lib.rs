@@ -7,7 +7,6 @@
 
 mod affinity;
 mod alerts;
-mod allocator;
 mod api;
 pub mod backup;
 mod clock;
@@ -40,7 +39,6 @@ mod token_store;
 pub mod unused_seed;
 mod workers;
 
-pub use allocator::set_buffer_reuse;
 pub use clock::register_descriptor;
 pub use config::NodeConfig;
 pub use daemon::Daemon;

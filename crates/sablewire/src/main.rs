@@ -4,7 +4,6 @@ mod commands;
 mod deadline;
 mod failure;
 mod history_damage;
-mod huge_pages;
 mod init_process;
 mod launcher;
 mod node_connection;
@@ -16,6 +15,15 @@ mod stderr;
 use std::process::ExitCode;
 
 use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: sablewire_memory::CachingAllocator = sablewire_memory::CachingAllocator;
+
+#[used]
+#[allow(unsafe_code)]
+// SAFETY: the function needs nothing of Rust's runtime.
+#[unsafe(link_section = ".init_array")]
+static ALIGN_HEAP: extern "C" fn() = sablewire_memory::align_heap;
 
 /// A payment forwarding network that resists jamming.
 #[derive(Parser)]

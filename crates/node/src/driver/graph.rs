@@ -9,10 +9,16 @@ impl Driver {
     /// Returns `event`, unless it has only graph updates.
     pub(super) fn take_graph_event(&mut self, event: LedgerEvent) -> Option<LedgerEvent> {
         let (change, event) = match event {
-            LedgerEvent::GraphUpdates { version, updates } => (self.graph.accept_updates(version, updates), None),
+            LedgerEvent::GraphUpdates { version, updates } => {
+                (self.graph.get_client().accept_updates(version, updates), None)
+            }
             LedgerEvent::Heartbeat(heartbeat) => {
-                let reset_count = self.ledger.get_statement().map_or(0, |statement| statement.body.reset_count);
-                (self.graph.set_target(GraphPosition { reset_count, version: heartbeat.graph_version }), Some(event))
+                let reset_count =
+                    self.ledger.get_client().get_statement().map_or(0, |statement| statement.body.reset_count);
+                (
+                    self.graph.get_client().set_target(GraphPosition { reset_count, version: heartbeat.graph_version }),
+                    Some(event),
+                )
             }
             event => (None, Some(event)),
         };

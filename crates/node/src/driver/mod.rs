@@ -15,12 +15,13 @@ mod peers;
 mod receipts;
 mod scaling;
 mod shared_batch;
+mod sources;
 mod storage;
 mod tracer;
 mod views;
 mod worker;
 
-use std::{collections::VecDeque, mem, sync::Arc};
+use std::{collections::VecDeque, future::poll_fn, mem, pin::pin, ptr, sync::Arc};
 
 pub use delays::DelayQueue;
 pub use feeds::FeedEnds;
@@ -31,8 +32,9 @@ pub use host_log::HostLog;
 pub use onion_workers::MAX_ONION_WORKER_COUNT;
 pub use pacing::{Pacer, ResumeTime};
 use sablewire_api::ChannelState;
-use sablewire_graph::GraphClient;
+use sablewire_graph::{GraphChange, GraphClient};
 use sablewire_ledger_client::{ClientEvent, LedgerClient};
+use sablewire_memory::{prefetch_block_cache, prefetch_bytes, prefetch_value};
 use sablewire_proto::{
     Scid, Timestamp,
     ledger::{LedgerEvent, LedgerRequest, StandbyRequest},
@@ -49,8 +51,14 @@ use tokio::{
 pub use tracer::{Tracer, measure_socket_wait};
 
 use self::{
-    handle::Reply, hosted_peers::HostedPeers, load::LoadEstimator, onion_workers::OnionWorkers, outputs::PaymentWaiter,
-    peers::PeerTable, receipts::ReceiptWaiters,
+    handle::Reply,
+    hosted_peers::HostedPeers,
+    load::LoadEstimator,
+    onion_workers::OnionWorkers,
+    outputs::PaymentWaiter,
+    peers::PeerTable,
+    receipts::ReceiptWaiters,
+    sources::{ClientSource, QueueSource, WakeSet},
 };
 use crate::{
     alerts::AttackDetector,
@@ -82,8 +90,9 @@ pub struct Driver {
     network: Arc<Network>,
     peers: PeerTable,
     hosted: HostedPeers,
-    ledger: LedgerClient,
-    graph: GraphClient,
+    wake_set: Arc<WakeSet>,
+    ledger: ClientSource<LedgerClient, ClientEvent>,
+    graph: ClientSource<GraphClient, GraphChange>,
     tokens: Arc<TokenStore>,
     load: LoadEstimator,
     pacer: Pacer,
@@ -118,6 +127,7 @@ impl Driver {
         if let Some(statement) = switch.get_ledger_checkpoint() {
             ledger.restore_statement(statement.clone());
         }
+        let wake_set = Arc::default();
         Self {
             switch,
             now: clock.read_time().monotonic,
@@ -136,8 +146,11 @@ impl Driver {
             network,
             peers: PeerTable::new(),
             hosted: HostedPeers::default(),
-            ledger,
-            graph,
+            ledger: ClientSource::new(&wake_set, ledger, |mut ledger| {
+                async move { ledger.receive_event().await }.boxed()
+            }),
+            graph: ClientSource::new(&wake_set, graph, |mut graph| async move { graph.receive_change().await }.boxed()),
+            wake_set,
             tokens,
             load: LoadEstimator::default(),
             pacer,
@@ -155,11 +168,23 @@ impl Driver {
     /// Returns after a stop request, or with the error of a failed write. The process must then exit.
     pub async fn run(
         mut self: Box<Self>,
-        mut inputs: mpsc::Receiver<Input>,
-        mut calls: mpsc::Receiver<Call>,
+        inputs: mpsc::Receiver<Input>,
+        calls: mpsc::Receiver<Call>,
         pair: Arc<Pair>,
     ) -> anyhow::Result<()> {
-        let result = self.run_cycles(&mut inputs, &mut calls).await;
+        let (mut inputs, mut calls) =
+            (QueueSource::new(&self.wake_set, inputs), QueueSource::new(&self.wake_set, calls));
+        let result = {
+            let driver_address = ptr::from_ref::<Self>(&self).addr();
+            let mut cycles = pin!(self.run_cycles(&mut inputs, &mut calls));
+            poll_fn(|context| {
+                prefetch_value(&*cycles);
+                prefetch_block_cache();
+                prefetch_bytes(driver_address, size_of::<Self>());
+                cycles.as_mut().poll(context)
+            })
+            .await
+        };
         let mut storage = self.storage;
         match result {
             Err(error) if !pair.is_stop_with_handover(&error) => {
@@ -179,8 +204,8 @@ impl Driver {
 
     async fn run_cycles(
         &mut self,
-        inputs: &mut mpsc::Receiver<Input>,
-        calls: &mut mpsc::Receiver<Call>,
+        inputs: &mut QueueSource<Input>,
+        calls: &mut QueueSource<Call>,
     ) -> anyhow::Result<()> {
         // The first commit stores what the switch has concluded from the verdict.
         self.replies
@@ -192,12 +217,12 @@ impl Driver {
             // Deadlines depend on the ledger's answers, so they do not wait for a backlog of peer messages.
             while matches!(batch.first(), Some(Input::Ledger(_)))
                 && batch.len() < MAX_INPUT_COUNT
-                && let Some(event) = self.ledger.receive_event().now_or_never()
+                && let Some(event) = self.ledger.get_client().receive_event().now_or_never()
             {
                 batch.push(Input::Ledger(Box::new(event)));
             }
-            batch.extend(std::iter::from_fn(|| inputs.try_recv().ok()).take(MAX_INPUT_COUNT));
-            let ready_calls = first_call.take().into_iter().chain(std::iter::from_fn(|| calls.try_recv().ok()));
+            batch.extend(std::iter::from_fn(|| inputs.try_receive()).take(MAX_INPUT_COUNT));
+            let ready_calls = first_call.take().into_iter().chain(std::iter::from_fn(|| calls.try_receive()));
             // Each heartbeat or reconnection does this, which is often enough.
             if matches!(batch.first(), Some(Input::Ledger(_))) {
                 self.storage.wal.submit_job(|wal| {
@@ -230,7 +255,7 @@ impl Driver {
 
             self.schedule_next_cycle()?;
             if self.switch.has_unsent_claims() {
-                self.ledger.bypass_relays();
+                self.ledger.get_client().bypass_relays();
             }
             self.tracer.end_cycle();
             if !inputs.is_empty() || !calls.is_empty() || self.hosted.has_shared_batch() {
@@ -240,15 +265,15 @@ impl Driver {
             // On one thread, the connection tasks now send, and read all that is ready, before the next cycle.
             tokio::select! {
                 biased;
-                event = self.ledger.receive_event(), if !self.network.is_isolated() => {
+                event = self.ledger.receive(), if !self.network.is_isolated() => {
                     first_input = Some(Input::Ledger(Box::new(event)));
                 }
-                change = self.graph.receive_change(), if !self.network.is_isolated() => {
+                change = self.graph.receive(), if !self.network.is_isolated() => {
                     first_input = Some(Input::Graph(Box::new(change)));
                 }
                 result = self.storage.wait_for_progress() => result?,
-                Some(input) = inputs.recv() => first_input = Some(input),
-                Some(call) = calls.recv() => first_call = Some(call),
+                Some(input) = inputs.receive() => first_input = Some(input),
+                Some(call) = calls.receive() => first_call = Some(call),
                 result = self.clock.wait_for_deadline() => result?,
                 () = std::future::ready(()), if self.hosted.has_shared_batch() => {}
             }
@@ -325,7 +350,7 @@ impl Driver {
 
     pub fn publish_token_generation(&mut self) {
         if let Some(request) = self.tokens.build_ledger_request().filter(|_| !self.network.is_isolated()) {
-            self.ledger.send_request(&request);
+            self.ledger.get_client().send_request(&request);
         }
     }
 
@@ -353,14 +378,14 @@ impl Driver {
 
     fn handle_ledger_event(&mut self, event: ClientEvent) {
         if let Some(request) = self.tokens.observe_ledger_event(&event) {
-            self.ledger.send_request(&request);
+            self.ledger.get_client().send_request(&request);
         }
         self.receipts.observe_event(&event);
         match event {
             ClientEvent::Connected if self.storage.replication.defer_acquisition(&self.switch) => {
                 // The second answer follows the record. Only that request has a timeout.
-                self.ledger.send_request(&LedgerRequest::Standby(Box::new(StandbyRequest::Query)));
-                self.ledger.send_request(&LedgerRequest::QueryGrantedInstance);
+                self.ledger.get_client().send_request(&LedgerRequest::Standby(Box::new(StandbyRequest::Query)));
+                self.ledger.get_client().send_request(&LedgerRequest::QueryGrantedInstance);
             }
             ClientEvent::Event(LedgerEvent::GrantedInstance(_))
                 if self.storage.replication.is_acquisition_deferred() =>
@@ -376,7 +401,7 @@ impl Driver {
                 let Some(event) = self.take_graph_event(event) else { return };
                 self.has_topology_changed |= matches!(event, LedgerEvent::Channels(_) | LedgerEvent::Payout(_))
                     || (matches!(event, LedgerEvent::Heartbeat(_)) && self.switch.awaits_former_peer());
-                if let Some(statement) = self.ledger.get_statement() {
+                if let Some(statement) = self.ledger.get_client().get_statement() {
                     self.switch.record_ledger_checkpoint(statement, &event);
                 }
                 self.switch.handle_ledger_event(event);
@@ -388,7 +413,7 @@ impl Driver {
     pub fn set_isolated(&mut self, is_isolated: bool) {
         if !is_isolated && self.network.is_isolated() {
             self.disconnect_all_peers(&"the isolation ended");
-            self.ledger.disconnect();
+            self.ledger.get_client().disconnect();
             self.switch.handle_ledger_disconnected();
         }
         self.network.is_isolated.store(is_isolated, std::sync::atomic::Ordering::Relaxed);

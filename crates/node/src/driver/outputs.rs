@@ -31,7 +31,7 @@ impl Driver {
                 }
                 Output::Disconnect { peer, reason } => self.disconnect_peer(peer, &reason),
                 Output::Redial(peer) => self.peers.schedule_replacement_dial(peer, self.now),
-                Output::Ledger(request) => self.ledger.send_request(&request),
+                Output::Ledger(request) => self.ledger.get_client().send_request(&request),
                 Output::Receipt { nonce, receipt } => self.receipts.add_receipt(nonce, &receipt),
                 Output::PaymentResolved(payment) => {
                     for waiter in self.payment_waiters.remove(&payment.index).unwrap_or_default() {

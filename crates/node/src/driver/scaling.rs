@@ -6,7 +6,7 @@ use rustix::time::{ClockId, clock_gettime};
 use sablewire_proto::Timestamp;
 
 use super::Driver;
-use crate::{affinity::CORE_COUNT, allocator::set_buffer_reuse, limits::INPUT_BUDGET_BYTES_PER_WORKER};
+use crate::{affinity::CORE_COUNT, limits::INPUT_BUDGET_BYTES_PER_WORKER};
 
 const MAX_DEFAULT_WORKER_COUNT: usize = 8;
 const PERIOD_MS: u64 = 50;
@@ -78,7 +78,7 @@ impl Driver {
                 network.workers.start_threads(worker_count)?;
             }
             self.storage.set_threads(worker_count > 0)?;
-            set_buffer_reuse(worker_count > 0);
+            sablewire_memory::set_buffer_reuse(worker_count > 0);
         }
         // Queued messages can hold a part of the budget, which a later cycle then removes.
         let budget_bytes = worker_count * INPUT_BUDGET_BYTES_PER_WORKER;

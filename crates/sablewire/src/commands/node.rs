@@ -23,12 +23,13 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> CommandResult {
     set_hangup_blocked(true);
-    sablewire_node::set_buffer_reuse(false);
+    sablewire_memory::set_buffer_reuse(false);
+    sablewire_memory::enable_block_cache();
     let config_path = arguments.file.unwrap_or_else(|| arguments.config_file.get_path());
     let mut daemon = Daemon::load(&config_path).map_err(Failure::InvalidInput)?;
     daemon.is_standby = arguments.standby;
     if daemon.has_host_daemon() {
-        crate::huge_pages::map_code_with_huge_pages();
+        sablewire_memory::map_huge_pages();
     }
     daemon.run().map_err(|error| match find_exit_reason(&error) {
         Some(ExitReason::Superseded) => Failure::InvalidInput(error),

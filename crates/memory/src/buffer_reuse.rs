@@ -1,7 +1,5 @@
 //! Tells glibc's allocator which freed buffers to retain.
 
-#![allow(unsafe_code)]
-
 /// Without `is_enabled`, each buffer above glibc's initial threshold returns to the kernel when it is freed. By default, glibc raises
 /// that threshold to the largest buffer that was ever freed, after which snapshots and merges fragment the heap and keep growing it.
 ///
