@@ -146,6 +146,11 @@ impl GraphClient {
         }
     }
 
+    /// Omits the nodes that have joined since the last compaction.
+    pub fn estimate_node_count(&self) -> usize {
+        self.base.node_count() as usize
+    }
+
     pub fn get_position(&self) -> GraphPosition {
         let base = get_position(&self.base);
         GraphPosition { version: base.version + self.tail.len() as u64, ..base }

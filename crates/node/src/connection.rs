@@ -89,12 +89,10 @@ impl Network {
         slot.run_until_evicted(async { self.offer_connection(self.transport.accept(stream).await?).await }).await
     }
 
-    /// Only a dial that `is_urgent` repeats its TCP attempt sooner than the kernel does.
-    pub async fn dial_peer(self: Arc<Self>, peer: NodeId, address: String, is_urgent: bool) {
+    /// `retry_delay` prolongs the interval of the repeated TCP attempts. Without one, only the kernel repeats them.
+    pub async fn dial_peer(self: Arc<Self>, peer: NodeId, address: String, retry_delay: Option<Duration>) {
         let mut transport = self.transport.clone();
-        if !is_urgent {
-            transport.connect_retry_interval = transport.handshake_timeout;
-        }
+        transport.connect_retry_interval += retry_delay.unwrap_or(transport.handshake_timeout);
         let dial = async { self.offer_connection(transport.connect(&*address, peer).await?).await };
         let result = dial.await.inspect_err(|error| tracing::debug!(%peer, ?address, %error, "cannot connect to peer"));
         let is_unreachable =

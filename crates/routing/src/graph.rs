@@ -438,7 +438,7 @@ impl Graph {
         self.get_section(Section::Nodes)
     }
 
-    pub(crate) fn node_count(&self) -> u32 {
+    pub fn node_count(&self) -> u32 {
         self.nodes().len() as u32
     }
 

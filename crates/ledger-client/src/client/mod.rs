@@ -5,6 +5,7 @@ mod backoff;
 mod claims;
 mod leader_search;
 mod route;
+mod turns;
 
 use std::{collections::VecDeque, io, sync::Arc, time::Duration};
 
@@ -93,6 +94,11 @@ impl LedgerClient {
             self.routes = RouteSelector::new(self.routes.replicas, relay_addresses);
         }
         self
+    }
+
+    /// Sets the size of the network, which spaces the direct attempts of a client with relays. Call it after [`Self::with_relays`].
+    pub fn set_node_count(&mut self, node_count: usize) {
+        self.routes.turns.set_node_count(node_count);
     }
 
     /// Returns whether the current session passes through one of [`Self::with_relays`].

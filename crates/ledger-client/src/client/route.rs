@@ -2,8 +2,9 @@
 //!
 //! Nothing that a relay says is authenticated, so each wait for one has a bound, after which the direct attempts start.
 //! The two then race. A node that is connected directly tries its relays again, less often after each failed session.
+//! In a large network, the direct attempts also wait for the node's [turn](super::turns), unless no relay is running.
 
-use std::{future::pending, pin::Pin, sync::Arc, time::Duration};
+use std::{future::pending, io, pin::Pin, sync::Arc, time::Duration};
 
 use sablewire_transport::{Connection, TransportError};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -14,6 +15,7 @@ use super::{
     create_timeout_error,
     leader_search::{ClientKind, LeaderSearch, MIN_HEALTHY_SESSION_DURATION},
     open_session,
+    turns::{TURN_DURATION, TurnSchedule},
 };
 use crate::protocol::SessionRequest;
 
@@ -53,6 +55,9 @@ pub(super) struct RouteSelector {
     pub direct: Option<LeaderSearch>,
     /// When `direct` starts.
     fallback_time: Option<Instant>,
+    pub turns: TurnSchedule,
+    /// When `direct` is dropped, unless it has found a session.
+    turn_end: Option<Instant>,
     /// How often `fallback_time` has moved since the relay's last answer.
     postponement_count: u32,
     relay_attempt: Option<RelayAttempt>,
@@ -75,6 +80,8 @@ impl RouteSelector {
             route: Route::Direct,
             direct: None,
             fallback_time: None,
+            turns: TurnSchedule::new(),
+            turn_end: None,
             postponement_count: 0,
             relay_attempt: None,
             is_awaiting_relay: false,
@@ -94,6 +101,7 @@ impl RouteSelector {
     /// Returns a session that replaces the current one, if any. Cancel-safe.
     pub async fn wait_for_session(&mut self) -> Connection {
         loop {
+            let turn_end = self.turn_end.filter(|_| self.direct.is_some());
             let Self { direct, relay_attempt, fallback_time, .. } = self;
             tokio::select! {
                 biased;
@@ -118,10 +126,14 @@ impl RouteSelector {
                             self.start_relay_attempt(apply_jitter(MIN_PENALTY));
                         }
                     }
-                    self.route = Route::Direct;
+                    (self.route, self.turn_end, self.fallback_time) = (Route::Direct, None, None);
                     return connection;
                 }
                 () = poll_optional(fallback_time.map(sleep_until)) => self.start_fallback(),
+                () = poll_optional(turn_end.map(sleep_until)) => {
+                    self.direct = None;
+                    self.request_direct_search();
+                }
             }
         }
     }
@@ -145,7 +157,8 @@ impl RouteSelector {
         if since.elapsed() >= FAULT_MEMORY {
             self.fault_count = 0;
         }
-        if since.elapsed() < MIN_HEALTHY_SESSION_DURATION && self.record_fault() {
+        let has_turn = self.turns.find_next_turn(Instant::now()).is_none();
+        if since.elapsed() < MIN_HEALTHY_SESSION_DURATION && self.record_fault() && has_turn {
             self.penalize_relay("its sessions end early");
             self.route = Route::None { since: Instant::now() };
             self.start_direct_search();
@@ -168,7 +181,17 @@ impl RouteSelector {
     pub fn start_direct_search(&mut self) {
         let kind = if self.relay_addresses.is_empty() { ClientKind::Node } else { ClientKind::FallbackNode };
         self.direct.get_or_insert_with(|| LeaderSearch::new(Arc::clone(&self.replicas), kind));
-        self.fallback_time = None;
+        (self.fallback_time, self.turn_end) = (None, None);
+    }
+
+    /// As [`Self::start_direct_search`], in the node's next turn and for the duration of one.
+    fn request_direct_search(&mut self) {
+        let now = Instant::now();
+        self.fallback_time = self.turns.find_next_turn(now).filter(|_| self.direct.is_none());
+        if self.fallback_time.is_none() && self.direct.is_none() {
+            self.start_direct_search();
+            self.turn_end = self.turns.has_gaps().then_some(now + TURN_DURATION);
+        }
     }
 
     fn start_fallback(&mut self) {
@@ -177,7 +200,7 @@ impl RouteSelector {
             self.postponement_count += 1;
             self.fallback_time = Some(Instant::now() + apply_jitter(MAX_SILENT_WAIT));
         } else {
-            self.start_direct_search();
+            self.request_direct_search();
         }
     }
 
@@ -210,7 +233,13 @@ impl RouteSelector {
             self.relay_index = (self.relay_index + 1) % self.relay_addresses.len();
             // A failover of the ledger can end one attempt through a healthy relay.
             if self.failure_count > self.relay_addresses.len() {
-                self.start_direct_search();
+                match error {
+                    // The ledger's state cannot cause this, so it does not hit all nodes at once.
+                    TransportError::Io(error) if error.kind() == io::ErrorKind::ConnectionRefused => {
+                        self.start_direct_search()
+                    }
+                    _ => self.request_direct_search(),
+                }
             }
         }
         self.start_relay_attempt(delay);

@@ -2,8 +2,11 @@
 //!
 //! A node that starts dials all its peers at once, so redials to one that refuses connections can back off without
 //! delaying its recovery. Nothing announces the end of a network outage, so redials to an unreachable peer do not.
+//!
+//! Machines with a host daemon lose thousands of connections at once. In a large network their nodes therefore spread the
+//! redials, whose packets would otherwise cause the next loss. See journal/global-runs.md.
 
-use std::{collections::BTreeSet, fmt::Display, sync::Arc};
+use std::{collections::BTreeSet, fmt::Display, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
 use sablewire_proto::{NodeId, Timestamp};
@@ -25,6 +28,10 @@ const URGENT_DIAL_PERIOD_MS: u64 = 600_000;
 const STABLE_CONNECTION_MS: u64 = 1000;
 /// A connection that ends sooner is not followed by the shortest delay, which limits the rate of handshakes.
 const BRIEF_CONNECTION_MS: u64 = 100;
+/// Up to this many nodes, redials are not spread.
+const MAX_UNSPREAD_NODE_COUNT: usize = 2000;
+const NODES_PER_SPREAD_MS: usize = 10;
+const MAX_SPREAD_MS: u64 = 2000;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum DialState {
@@ -63,12 +70,14 @@ pub struct PeerTable {
     peers: HashMap<NodeId, Peer>,
     dial_queue: BTreeSet<(Timestamp, NodeId)>,
     last_generation: Generation,
+    /// Each redial waits up to this much longer, and an unanswered TCP attempt twice that.
+    spread_ms: u64,
 }
 
 impl PeerTable {
     pub fn new() -> Self {
         let last_generation = Generation { process_nonce: rand::random(), connection_id: 0 };
-        Self { peers: HashMap::default(), dial_queue: BTreeSet::new(), last_generation }
+        Self { peers: HashMap::default(), dial_queue: BTreeSet::new(), last_generation, spread_ms: 0 }
     }
 
     pub fn get_next_dial_time(&self) -> Option<Timestamp> {
@@ -92,7 +101,7 @@ impl PeerTable {
         let mut time = now;
         if is_redial {
             let delay_ms = REDIAL_DELAYS_MS[peer.redial_count];
-            time = now.add_ms(rand::random_range(delay_ms / 2..=delay_ms));
+            time = now.add_ms(rand::random_range(delay_ms / 2..=delay_ms + self.spread_ms));
             peer.redial_count = (peer.redial_count + 1).min(REDIAL_DELAYS_MS.len() - 1);
         }
         peer.dial_state = DialState::Scheduled(time);
@@ -118,6 +127,12 @@ impl PeerTable {
 
 impl Driver {
     pub(super) fn update_peer_table(&mut self) {
+        let node_count = self.graph.get_client().estimate_node_count();
+        self.ledger.get_client().set_node_count(node_count);
+        if self.storage.has_host() {
+            let spread_ms = node_count.saturating_sub(MAX_UNSPREAD_NODE_COUNT) / NODES_PER_SPREAD_MS;
+            self.peers.spread_ms = MAX_SPREAD_MS.min(spread_ms as u64);
+        }
         let mut channel_peers = self.switch.list_channel_peers();
         channel_peers.extend(self.switch.list_closing_peers().map(|node_id| (node_id, true)));
         let host_address = self.hosted.get_address();
@@ -181,7 +196,8 @@ impl Driver {
             if let Some(node) = self.switch.find_node(&node_id).filter(|_| !self.network.is_isolated()) {
                 peer.dial_state = DialState::Running;
                 let is_urgent = peer.is_dial_urgent(self.now);
-                let dial = Arc::clone(&self.network).dial_peer(node_id, node.address.clone(), is_urgent);
+                let retry_delay = is_urgent.then_some(Duration::from_millis(2 * self.peers.spread_ms));
+                let dial = Arc::clone(&self.network).dial_peer(node_id, node.address.clone(), retry_delay);
                 peer.dial_address = Some(node.address);
                 peer.dial_task = Some(tokio::spawn(self.network.workers.distribute_task(dial)).abort_handle());
             }

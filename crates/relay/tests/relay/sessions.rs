@@ -173,6 +173,31 @@ async fn no_behavior_of_a_relay_keeps_a_node_or_its_claim_from_the_ledger() {
 }
 
 #[tokio::test]
+async fn few_nodes_of_a_large_network_pass_a_silent_relay_at_once_unless_they_have_claims() {
+    let fixture = Fixture::start(1, 256).await;
+    let behavior = watch::Sender::new(Behavior::WithholdAll);
+    let relay_address = spawn_hostile_relay(fixture.relay_address, behavior.subscribe());
+    let count_sessions = async |node_count, has_claim: bool, duration| {
+        let connect_node = |seed| {
+            let mut node = fixture.create_node(seed, relay_address);
+            node.client.set_node_count(node_count);
+            if has_claim {
+                node.client.bypass_relays();
+            }
+            async move { timeout(duration, node.client.receive_event()).await == Ok(ClientEvent::Connected) }
+        };
+        let results = (0..NODE_COUNT / 2).map(connect_node).collect::<JoinSet<_>>().join_all().await;
+        results.into_iter().filter(|is_connected| *is_connected).count()
+    };
+    assert_eq!(count_sessions(20_000, true, TIMEOUT).await, 50);
+    let (large_count, small_count) =
+        tokio::join!(count_sessions(20_000, false, Duration::from_secs(4)), count_sessions(1500, false, TIMEOUT));
+    // Each node has a turn in those 4 s with a probability of 1 in 13.
+    assert!(large_count < 20, "{large_count}");
+    assert_eq!(small_count, 50);
+}
+
+#[tokio::test]
 async fn flood_of_streams_is_refused_and_a_node_is_still_served() {
     let fixture = Fixture::start(1, 32).await;
     let replicas = Replicas::new(create_keys(200), get_network_id(), fixture.addresses.clone());

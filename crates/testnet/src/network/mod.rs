@@ -42,8 +42,8 @@ pub const RESPONSE_TIMEOUT: Duration = Duration::from_secs(180);
 /// The longest time for all channels to become usable.
 pub const READINESS_TIMEOUT: Duration = Duration::from_secs(90);
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// A first start syncs about 20 times. Behind the syncs of thousands of nodes, a ledger replica would lose its quorum.
-const MAX_STARTING_NODE_COUNT: usize = 256;
+/// A first start syncs about 20 times, and dials every peer. Behind thousands of those, a ledger replica would lose its quorum.
+const MAX_STARTING_NODE_COUNT: usize = 64;
 const START_TIMEOUT: Duration = Duration::from_secs(10);
 const POLLS_PER_WAIT: u32 = 20;
 const MAX_CONCURRENT_QUERY_COUNT: usize = 64;

@@ -15,6 +15,7 @@ use crate::{
 };
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const DIAGNOSTIC_INTERVAL: Duration = Duration::from_secs(15);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Why a node is not usable.
@@ -34,6 +35,7 @@ pub async fn wait_for_all_hosts(
     let hosts_by_id: HashMap<_, _> =
         network.node_ids.iter().zip(&network.nodes).map(|(id, node)| (*id, node.host_index as HostIndex)).collect();
     let (mut ready_nodes, start_time, mut was_ready) = (HashSet::default(), Instant::now(), false);
+    let mut diagnostic_time = start_time + DIAGNOSTIC_INTERVAL;
     loop {
         let examine_unready_node = |node: Arc<LocalNode>| {
             let is_ready = ready_nodes.contains(&node.index);
@@ -60,6 +62,11 @@ pub async fn wait_for_all_hosts(
         }
         if vote.unready_hosts.is_empty() && !std::mem::replace(&mut was_ready, true) {
             profiler.record_readiness();
+        }
+        if !was_ready && Instant::now() >= diagnostic_time {
+            diagnostic_time += DIAGNOSTIC_INTERVAL;
+            let count = network.list_local_nodes().count() - ready_nodes.len();
+            crate::print_diagnostic(format_args!("waiting for {count} nodes, such as {}", vote.reason));
         }
         if barrier.exchange_votes(vote).await?.is_ready {
             return Ok(());

@@ -135,11 +135,13 @@ impl Client {
         }
         load_start.mark_changed();
         let keys = Arc::new(derive_client_keys(index));
+        let ledger = LedgerClient::new(keys.clone(), workload.network_id, workload.addresses.clone());
+        let mut ledger = ledger.with_relays(relay_addresses.clone());
+        ledger.set_node_count(workload.options.clients as usize + workload.options.idle_clients as usize);
         let mut client = Self {
             index,
             role,
-            ledger: LedgerClient::new(keys.clone(), workload.network_id, workload.addresses.clone())
-                .with_relays(relay_addresses.clone()),
+            ledger,
             relay_addresses,
             graph_download: JoinSet::new(),
             is_session_relayed: None,
