@@ -28,7 +28,7 @@ PRAGMA synchronous = FULL;
 CREATE TABLE IF NOT EXISTS feed (id INTEGER PRIMARY KEY CHECK (id = 0), next_index INTEGER NOT NULL);
 CREATE TABLE IF NOT EXISTS deliveries (
     payment_hash TEXT PRIMARY KEY,
-    label TEXT,
+    label TEXT NOT NULL,
     amount_msat INTEGER NOT NULL,
     seen_count INTEGER NOT NULL DEFAULT 1
 );
@@ -36,7 +36,7 @@ INSERT OR IGNORE INTO feed VALUES (0, 0);
 """
 # The feed repeats a settlement only after the node has lost data. The primary key makes that harmless.
 INSERT_DELIVERY = """
-INSERT INTO deliveries (payment_hash, label, amount_msat) VALUES (:payment_hash, :label, :amount_msat)
+INSERT INTO deliveries (payment_hash, label, amount_msat) VALUES (:payment_hash, :label, :received_msat)
 ON CONFLICT (payment_hash) DO UPDATE SET seen_count = seen_count + 1
 """
 
@@ -48,7 +48,7 @@ class CreatedInvoice(TypedDict):
 class Settlement(TypedDict):
     payment_hash: str
     label: str | None
-    amount_msat: int
+    received_msat: int
 
 
 class SettlementPage(TypedDict):
@@ -103,8 +103,10 @@ def deliver_orders(node: Node, database: sqlite3.Connection) -> None:
         for warning in page["warnings"]:
             print(f"check the undelivered orders by their labels: {warning}", file=sys.stderr)
         next_index = page["next_index"]
+        # Anybody can pay the node without an order, by a keysend.
+        orders = [settlement for settlement in page["items"] if settlement["label"] is not None]
         with database:
-            database.executemany(INSERT_DELIVERY, page["items"])
+            database.executemany(INSERT_DELIVERY, orders)
             database.execute("UPDATE feed SET next_index = ?", (next_index,))
 
 

@@ -75,7 +75,7 @@ pub struct GraphChannelEnd {
     pub policy: Option<ChannelPolicy>,
 }
 
-/// It has either `invoice`, or `receiver` and `amount_msat`.
+/// It has either `invoice` or `receiver`, and `amount_msat` unless the invoice has one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct RouteQuoteQuery {

@@ -1,9 +1,9 @@
 //! Requests for invoices, and their views.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use sablewire_proto::{Msat, PaymentHash, Tick, Timestamp, invoice::Invoice};
+use sablewire_proto::{MAX_AMOUNT, Msat, PaymentHash, Tick, Timestamp, invoice::Invoice};
 use schemars::JsonSchema;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
 pub const MAX_LABEL_BYTES: usize = 128;
 
@@ -29,6 +29,9 @@ pub struct Hold {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct InvoiceRequest {
+    /// Omit it to let the payer choose the amount. In Rust that is `Msat::ZERO`, which JSON refuses.
+    #[serde(default, skip_serializing_if = "is_zero", deserialize_with = "read_invoice_amount")]
+    #[schemars(with = "Option<Msat>")]
     pub amount_msat: Msat,
     /// A unique name of at most 128 bytes, which the payer does not see. A repeated request returns the first invoice, or
     /// gives 409 if a field other than `expiry_ms` differs.
@@ -48,6 +51,20 @@ pub struct InvoiceRequest {
     /// each full 100,000,000 msat. An invoice that waits for its application allows no deadline.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub min_claim_window_ms: Option<u32>,
+}
+
+fn is_zero(amount: &Msat) -> bool {
+    *amount == Msat::ZERO
+}
+
+/// A total of 0 is more likely a mistake than a request for an invoice that 1 msat settles.
+fn read_invoice_amount<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Msat, D::Error> {
+    match <Option<Msat> as Deserialize>::deserialize(deserializer)? {
+        Some(Msat::ZERO) => Err(D::Error::custom(format!(
+            "amount_msat 0 is outside 1 to {MAX_AMOUNT}; omit it to let the payer choose"
+        ))),
+        amount => Ok(amount.unwrap_or_default()),
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
@@ -75,6 +92,11 @@ pub struct InvoiceView {
     #[serde(flatten)]
     pub invoice: Invoice,
     pub status: InvoiceStatus,
+    /// What the accepted or settled payment brings, which is at least `amount_msat`.
+    pub received_msat: Option<Msat>,
+    /// The node has created the invoice for a payment that had none.
+    #[serde(default)]
+    pub is_keysend: bool,
     pub accepted_at_ms: Option<Timestamp>,
     pub resolved_at_ms: Option<Timestamp>,
     /// Of the accepted HTLC.

@@ -13,6 +13,9 @@ pub const OUTCOME_UNKNOWN: &str = "outcome_unknown";
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct PaymentOptions {
+    /// What the receiver gets. A keysend and an invoice without an amount need it, and any other invoice must have this one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub amount_msat: Option<Msat>,
     /// A repeated request with the same key returns the first payment. After a data loss, an unknown key for an earlier
     /// invoice gives 409; omit it to pay that invoice. The default is unique to each try of an invoice.
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -99,6 +99,15 @@ pub struct PaymentRequest {
     pub options: PaymentOptions,
 }
 
+/// A payment without an invoice.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct KeysendRequest {
+    pub receiver: NodeId,
+    #[serde(flatten)]
+    pub options: PaymentOptions,
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct SettleInvoiceRequest {

@@ -167,6 +167,11 @@ impl Client {
         self.send_post("/v1/payments", request, request.options.idempotency_key.is_some()).await
     }
 
+    /// Pays a node without an invoice, and waits for the result.
+    pub async fn send_keysend(&self, request: &KeysendRequest) -> Result<PaymentView> {
+        self.send_post("/v1/keysend", request, request.options.idempotency_key.is_some()).await
+    }
+
     /// Returns once the payment is durable, usually with the status `pending`.
     pub async fn start_payment(&self, request: &PaymentRequest) -> Result<PaymentView> {
         self.send_post("/v1/payments?wait=false", request, request.options.idempotency_key.is_some()).await

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Msat, NodeId, PaymentHash, PaymentSecret, Signature, Timestamp,
+    Msat, NodeId, PaymentHash, PaymentSecret, Preimage, Signature, Timestamp,
     crypto::{Keyring, Signable},
     encode,
     lock::LockKind,
@@ -26,6 +26,7 @@ pub struct Invoice {
     pub receiver: NodeId,
     pub payment_hash: PaymentHash,
     pub payment_secret: PaymentSecret,
+    /// 0 if the payer chooses the amount.
     pub amount_msat: Msat,
     pub created_at_ms: Timestamp,
     pub expires_at_ms: Timestamp,
@@ -137,7 +138,24 @@ pub enum InvoiceError {
     DescriptionTooLong(usize),
 }
 
+/// Returns the preimage of a *keysend*, a payment whose sender has chosen `payment_secret` without an invoice.
+pub fn derive_keysend_preimage(receiver: &NodeId, payment_secret: &PaymentSecret) -> Preimage {
+    Preimage(blake3::derive_key("sablewire keysend preimage", &encode(&(receiver, payment_secret))))
+}
+
 impl Invoice {
+    /// Returns the amount to pay, given the one that the payer has chosen.
+    pub fn select_amount(&self, chosen_amount: Option<Msat>) -> Result<Msat, String> {
+        match (self.amount_msat, chosen_amount) {
+            (Msat::ZERO, None) => Err("the invoice has no amount, so the request needs amount_msat".into()),
+            (Msat::ZERO, Some(amount)) | (amount, None) => Ok(amount),
+            (amount, Some(chosen_amount)) if amount == chosen_amount => Ok(amount),
+            (amount, Some(chosen_amount)) => {
+                Err(format!("amount_msat {chosen_amount} differs from the invoice's {amount}"))
+            }
+        }
+    }
+
     /// It names every field, so that a new one does not compile until the text and the stored records hold it.
     pub fn into_parts(self) -> (InvoiceTerms, LockRequest) {
         let Self {

@@ -3,7 +3,7 @@
 use sablewire_admission::AdmissionConfig;
 use sablewire_api::{CommandError, PeerLimits};
 use sablewire_proto::{
-    MAX_EXPIRY_TICKS, MAX_SLOT_COUNT, NodeId,
+    MAX_EXPIRY_TICKS, MAX_SLOT_COUNT, Msat, NodeId,
     graph::ChannelPolicy,
     ledger::{ChannelRules, compute_outage_tolerance_ticks},
 };
@@ -50,6 +50,8 @@ pub struct SwitchConfig {
     pub max_upfront_fee_ppm: u32,
     /// Own payments pay the prepayments that congested forwarders quote. Otherwise they avoid those channels, or fail.
     pub pays_quotes: bool,
+    /// The smallest payment without an invoice that this node accepts. Each one takes space among the settled invoices.
+    pub min_keysend_msat: Msat,
     /// No invoice is created while more than twice this many are open.
     pub history_limit: usize,
     /// The acknowledged settles that a channel keeps for its payee, at most 512. Only the simulator lowers it.
@@ -89,6 +91,7 @@ impl Default for SwitchConfig {
             heartbeat_interval_ms: 4000,
             max_upfront_fee_ppm: 100_000,
             pays_quotes: true,
+            min_keysend_msat: Msat(1000),
             history_limit: 250_000,
             retained_settle_count: RETAINED_SETTLE_COUNT,
             result_batch_size: 256,

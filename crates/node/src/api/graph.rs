@@ -49,9 +49,14 @@ impl Api {
 
     fn read_quote_terms(&self, query: RouteQuoteQuery) -> ApiResult<QuoteTerms> {
         let (receiver, amount, hold_ms, lock_kind) = match (query.invoice, query.receiver, query.amount_msat) {
-            (Some(text), None, None) => {
+            (Some(text), None, amount) => {
                 let invoice = self.decode_invoice(&text)?;
-                (invoice.receiver, invoice.amount_msat, invoice.hold_ms, invoice.lock_kind)
+                (
+                    invoice.receiver,
+                    invoice.select_amount(amount).map_err(reject_argument)?,
+                    invoice.hold_ms,
+                    invoice.lock_kind,
+                )
             }
             (None, Some(receiver), Some(amount)) => (receiver, amount, 0, LockKind::Attempt),
             _ => return Err(reject_argument("pass either invoice, or receiver and amount_msat")),

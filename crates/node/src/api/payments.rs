@@ -39,12 +39,12 @@ impl Input for Wait {
 }
 
 /// serde loses the names of flattened and untagged fields, so an error is looked for among those first.
-fn find_invalid_option(body: &[u8]) -> Option<ApiError> {
+fn find_invalid_option(body: &[u8], destination_field: &str) -> Option<ApiError> {
     let mut fields: serde_json::Map<_, _> = serde_json::from_slice(body).ok()?;
-    if let serde_json::Value::Object(invoice) = fields.remove("invoice")?
+    if let serde_json::Value::Object(invoice) = fields.remove(destination_field)?
         && let Err(error) = serde_path_to_error::deserialize::<_, Invoice>(invoice)
     {
-        return Some(reject_argument(format!("invoice: {error}")));
+        return Some(reject_argument(format!("{destination_field}: {error}")));
     }
     serde_path_to_error::deserialize::<_, PaymentOptions>(fields).err().map(reject_argument)
 }
@@ -52,7 +52,18 @@ fn find_invalid_option(body: &[u8]) -> Option<ApiError> {
 impl Input for PaymentRequest {
     async fn extract(call: &mut Call) -> ApiResult<Self> {
         let body = call.read_body().await?;
-        parse_json(&body).map_err(|error| find_invalid_option(&body).unwrap_or(error))
+        parse_json(&body).map_err(|error| find_invalid_option(&body, "invoice").unwrap_or(error))
+    }
+
+    fn describe(operation: &mut Operation) {
+        Body::<Self>::describe(operation);
+    }
+}
+
+impl Input for KeysendRequest {
+    async fn extract(call: &mut Call) -> ApiResult<Self> {
+        let body = call.read_body().await?;
+        parse_json(&body).map_err(|error| find_invalid_option(&body, "receiver").unwrap_or(error))
     }
 
     fn describe(operation: &mut Operation) {
@@ -61,6 +72,13 @@ impl Input for PaymentRequest {
 }
 
 impl Api {
+    pub(super) async fn send_keysend(&self, request: KeysendRequest, wait: bool) -> ApiResult<PaymentView> {
+        self.require_confirmed_tokens()?;
+        let reply = self
+            .watch_payment(wait, move |driver| Ok(driver.switch.send_keysend(request.receiver, request.options)?));
+        DriverHandle::receive_reply(reply.await).await?
+    }
+
     pub(super) async fn send_payment(&self, request: PaymentRequest, wait: bool) -> ApiResult<PaymentView> {
         self.enqueue_payment(request, wait).await?.await
     }

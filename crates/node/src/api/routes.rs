@@ -189,6 +189,14 @@ fn list_payment_endpoints() -> Vec<Endpoint> {
             .allow_unconfirmed_tokens()
             .require_node_records()
             .serve_json(|api, (Wait(wait), request)| async move { api.send_payment(request, wait?).await }),
+        Route::post(
+            "/v1/keysend",
+            "sendKeysend",
+            "Pays a node without an invoice. Idempotent with an idempotency_key.",
+        )
+        .allow_unconfirmed_tokens()
+        .require_node_records()
+        .serve_json(|api, (Wait(wait), request)| async move { api.send_keysend(request, wait?).await }),
         Route::get("/v1/payments/{idempotency_key}", "getPayment", "One payment.")
             .require_node_records()
             .serve_json(|api, (Path(key), Wait(wait))| async move { api.get_payment(key, wait?).await }),

@@ -92,6 +92,7 @@ define_commands! {
     Settleinvoice => settleinvoice,
     Cancelinvoice => cancelinvoice,
     Pay => pay,
+    Keysend => keysend,
     Paymentstatus => paymentstatus,
     Listpayments => listpayments,
     Listforwards => listforwards,

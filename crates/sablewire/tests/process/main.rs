@@ -21,6 +21,7 @@ mod http;
 mod init_process;
 mod invoice_rules;
 mod jamming_controls;
+mod keysend;
 mod late_settles;
 mod launcher;
 mod ledger_data_loss;

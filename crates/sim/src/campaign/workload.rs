@@ -102,6 +102,19 @@ pub(super) fn share_invoice(world: &mut World, invoice: &Invoice) {
     }
 }
 
+/// Sends the request twice, as a client does that is unsure whether it has arrived.
+fn start_keysend(world: &mut World, sender: NodeIndex, receiver: NodeIndex, options: PaymentOptions) {
+    let receiver = world.plan.node_ids[receiver as usize];
+    let command = move |switch: &mut Switch| switch.send_keysend(receiver, options);
+    let created_at = send_command(world, sender, command.clone()).and_then(Result::ok).map(|view| view.created_at_ms);
+    let delay_ms = world.rng.random_range(0..4000);
+    world.schedule_action(delay_ms, move |world| {
+        if !created_at.is_some_and(|time| world.has_wall_time(sender, time)) {
+            send_command(world, sender, command);
+        }
+    });
+}
+
 /// A payment that `is_prompt` is settled without a hold.
 fn start_payment(
     world: &mut World,
@@ -121,8 +134,10 @@ fn start_payment(
     let (duration_ms, action) = if is_prompt { (0, HoldAction::Settle) } else { (duration_ms, action) };
     let is_swap = action != HoldAction::Settle && rng.random_bool(0.7);
     let is_large = action != HoldAction::Wait && !is_swap && sender != receiver && rng.random_bool(0.25);
+    let amount_msat = if is_large { sample_large_amount(rng) } else { Msat(rng.random_range(100_000..1_000_000)) };
+    let variant = swap_preimage.0[0] % 7;
     let request = InvoiceRequest {
-        amount_msat: if is_large { sample_large_amount(rng) } else { Msat(rng.random_range(100_000..1_000_000)) },
+        amount_msat: if variant == 3 && !is_swap { Msat::ZERO } else { amount_msat },
         hold: Some(Hold { duration_ms, action }),
         payment_hash: is_swap.then(|| swap_preimage.compute_hash()),
         // One invoice in five expires within the schedule.
@@ -132,6 +147,7 @@ fn start_payment(
     };
     let route = path[1..].iter().map(|node| world.plan.node_ids[*node as usize]).collect();
     let options = PaymentOptions {
+        amount_msat: Some(amount_msat),
         idempotency_key: Some(swap_preimage.0[0].to_string()),
         fee_limit_msat: Some(MAX_AMOUNT),
         route: (sender == receiver || (!is_large && rng.random_bool(if has_data_loss { 0.2 } else { 0.6 })))
@@ -140,6 +156,9 @@ fn start_payment(
         timeout_seconds: choose_value(rng, &[None, None, Some(1), Some(5), Some(20)]),
         ..PaymentOptions::default()
     };
+    if variant == 5 && action == HoldAction::Settle && duration_ms == 0 {
+        return start_keysend(world, sender, receiver, options);
+    }
     let Some(Ok(mut view)) = send_command(world, receiver, |switch| switch.create_invoice(request)) else { return };
     let payment_hash = view.invoice.payment_hash;
     assert_eq!(view.invoice.lock_kind == LockKind::Plain, is_swap, "the checker excuses only the plain locks of swaps");

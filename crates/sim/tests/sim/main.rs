@@ -20,6 +20,7 @@ mod forked_backups;
 mod hidden_data_loss;
 mod invoices;
 mod jamming;
+mod keysend;
 mod known_deadline_issues;
 mod known_issues;
 mod known_payment_issues;

@@ -128,7 +128,7 @@ impl Switch {
         if incoming.is_paid() {
             // The settle confirms a result that a revealed rollback may have withdrawn.
             if let Successor::Invoice { index, .. } = incoming.successor {
-                receiving::confirm_htlc_settle(self, index, opening);
+                receiving::confirm_htlc_settle(self, index, opening, incoming.htlc.amount);
             }
             return;
         }

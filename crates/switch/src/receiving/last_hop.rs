@@ -24,7 +24,7 @@ impl Switch {
         let Some((payment_hash, payment_secret)) = payload.find_invoice() else { return };
         let limit_check = self.state.admission_control.check_incoming_limits(self.build_admission_input(), key.scid);
         let limit_check = limit_check.map_err(|error| error.failure_code());
-        let Self { context, state, .. } = self;
+        let state = &self.state;
         // The lost period may have claimed a retransmitted add, for an invoice that is now missing or unknown.
         let is_retransmitted = !state.recovery.is_verified(key.scid);
         let total = match payload {
@@ -32,9 +32,15 @@ impl Switch {
             _ => htlc.amount,
         };
         let record = state.invoices.match_htlc(&Htlc { amount: total, ..htlc }, &payment_hash, payment_secret);
+        let is_missing = record.is_none() && state.invoices.history().find_by_hash(&payment_hash).is_none();
+        let record = match is_missing.then(|| self.create_keysend_invoice(&htlc, payload, is_retransmitted)).flatten() {
+            Some(Err(code)) => return self.reject_incoming(key, code, is_retransmitted),
+            Some(Ok(record)) => Some(record),
+            None => record,
+        };
+        let Self { context, state, .. } = self;
         let Some(record) = record.filter(|record| is_intact(&htlc, payload, record.lock_terms.get_request().kind))
         else {
-            let is_missing = state.invoices.history().find_by_hash(&payment_hash).is_none();
             let may_be_lost = is_missing
                 && (state.recovery.lost_period() != LostPeriod::default()
                     || state.invoices.history().list_damage().next().is_some());

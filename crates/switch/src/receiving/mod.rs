@@ -4,6 +4,7 @@ mod cancellations;
 mod commands;
 mod deadlines;
 mod invoices;
+mod keysend;
 mod last_hop;
 mod outcomes;
 mod parts;

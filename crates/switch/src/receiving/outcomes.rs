@@ -17,7 +17,7 @@ pub(crate) fn handle_htlc_settle(switch: &mut Switch, index: u64, scid: Scid, ht
     let is_new = if htlc.lock.hash.is_part() {
         state.invoices.credit_part(context, lost_period, index, amount)
     } else {
-        state.invoices.settle_invoice(context, lost_period, index)
+        state.invoices.settle_invoice(context, lost_period, index, amount)
     };
     if is_new {
         let record = state.invoices.history().get(index).expect("the invoice was just changed");
@@ -29,13 +29,13 @@ pub(crate) fn handle_htlc_settle(switch: &mut Switch, index: u64, scid: Scid, ht
     is_new
 }
 
-/// Handles the settle, with `opening`, of an HTLC that is already booked for the invoice `index`.
-pub(crate) fn confirm_htlc_settle(switch: &mut Switch, index: u64, opening: Opening) {
+/// Handles the settle, with `opening`, of an HTLC of `amount` that is already booked for the invoice `index`.
+pub(crate) fn confirm_htlc_settle(switch: &mut Switch, index: u64, opening: Opening, amount: Msat) {
     let Switch { context, state, .. } = switch;
     if opening.is_part {
         state.invoices.credit_part(context, state.recovery.lost_period(), index, Msat::ZERO);
     } else {
-        state.invoices.settle_invoice(context, state.recovery.lost_period(), index);
+        state.invoices.settle_invoice(context, state.recovery.lost_period(), index, amount);
     }
 }
 

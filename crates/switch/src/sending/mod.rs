@@ -1,6 +1,7 @@
 //! The node's own payments. It owns the [`OutboundPayments`] and the [`OwnSettleTable`].
 
 mod invoice_times;
+mod keysend;
 mod onion_jobs;
 mod outcomes;
 mod own_settle_table;

@@ -24,6 +24,17 @@ impl Switch {
     /// Starts to pay a verified invoice, or returns the payment that an equal request started. If the returned
     /// `resolved_at_ms` is `None`, an [`crate::Output::PaymentResolved`] with the same index follows.
     pub fn send_payment(&mut self, invoice: Invoice, options: PaymentOptions) -> Result<PaymentView, CommandError> {
+        let amount_msat = invoice.select_amount(options.amount_msat).map_err(CommandError::InvalidArgument)?;
+        self.start_payment(Invoice { amount_msat, ..invoice }, options, false)
+    }
+
+    /// The receiver of a keysend detects a key that a data loss has dropped.
+    pub(super) fn start_payment(
+        &mut self,
+        invoice: Invoice,
+        options: PaymentOptions,
+        is_keysend: bool,
+    ) -> Result<PaymentView, CommandError> {
         let state = &mut self.state;
         if let Some(record) = state.payments.find_earlier_payment(
             &invoice,
@@ -36,7 +47,7 @@ impl Switch {
         if state.admission_control.is_draining() {
             return Err(CommandError::Unavailable("the node is draining".into()));
         }
-        if options.idempotency_key.is_some() {
+        if options.idempotency_key.is_some() && !is_keysend {
             self.check_unknown_key(&invoice)?;
         }
         let state = &mut self.state;

@@ -1,3 +1,5 @@
+use std::num::NonZeroU64;
+
 use sablewire_api::{Hold, HoldAction, InvoiceRequest};
 use sablewire_proto::{Msat, PaymentHash};
 
@@ -10,7 +12,8 @@ use crate::{
 /// Creates an invoice and prints its text.
 #[derive(clap::Args)]
 pub struct Arguments {
-    amount_msat: Msat,
+    /// Omit it to let the payer choose the amount.
+    amount_msat: Option<NonZeroU64>,
     /// A unique name. The same command then prints the same invoice again.
     #[arg(long)]
     label: Option<String>,
@@ -36,7 +39,8 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
-    let Arguments { amount_msat, label, description, expiry_ms, payment_hash, min_claim_window_ms, .. } = arguments;
+    let Arguments { label, description, expiry_ms, payment_hash, min_claim_window_ms, .. } = arguments;
+    let amount_msat = Msat(arguments.amount_msat.map_or(0, NonZeroU64::get));
     let hold = arguments.hold_ms.map(|duration_ms| Hold { duration_ms, action: HoldAction::Wait });
     let request =
         InvoiceRequest { amount_msat, label, description, expiry_ms, hold, payment_hash, min_claim_window_ms };

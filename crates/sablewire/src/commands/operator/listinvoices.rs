@@ -48,6 +48,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
         ("PAYMENT_HASH", "/payment_hash"),
         ("DESCRIPTION", "/description"),
         ("LABEL", "/label"),
+        ("RECEIVED_MSAT", "/received_msat"),
     ];
     arguments.format.print_page_with_option(&page, columns, index_option)
 }

@@ -17,6 +17,7 @@ pub mod getinfo;
 pub mod getnodeinfo;
 pub mod init;
 pub mod invoice;
+pub mod keysend;
 pub mod limitpeer;
 pub mod listchannels;
 pub mod listforwards;

@@ -1,5 +1,5 @@
 use anyhow::anyhow;
-use sablewire_api::{InvoiceSource, PaymentOptions, PaymentRequest, PaymentStatus};
+use sablewire_api::{InvoiceSource, PaymentOptions, PaymentRequest, PaymentStatus, PaymentView};
 use sablewire_proto::{Msat, NodeId};
 
 use crate::{failure::CommandResult, node_connection::NodeConnection, output::OutputFormat};
@@ -8,6 +8,19 @@ use crate::{failure::CommandResult, node_connection::NodeConnection, output::Out
 #[derive(clap::Args)]
 pub struct Arguments {
     invoice: String,
+    /// What the receiver gets, for an invoice without an amount.
+    #[arg(long)]
+    amount_msat: Option<Msat>,
+    #[command(flatten)]
+    options: PayOptions,
+    #[command(flatten)]
+    format: OutputFormat,
+    #[command(flatten)]
+    node: NodeConnection,
+}
+
+#[derive(clap::Args)]
+pub struct PayOptions {
     /// Names the payment for `paymentstatus`. A repeated key returns the first result, even a failure.
     #[arg(long)]
     idempotency_key: Option<String>,
@@ -26,26 +39,34 @@ pub struct Arguments {
     /// The most parts into which the payment is split if one route is unlikely to carry it [default: 16].
     #[arg(long)]
     max_parts: Option<u32>,
-    #[command(flatten)]
-    format: OutputFormat,
-    #[command(flatten)]
-    node: NodeConnection,
+}
+
+impl PayOptions {
+    pub fn into_request_options(self, amount_msat: Option<Msat>) -> PaymentOptions {
+        let Self { idempotency_key, fee_limit_msat, endorsed, route, timeout_seconds, max_parts } = self;
+        PaymentOptions {
+            amount_msat,
+            idempotency_key,
+            fee_limit_msat,
+            endorsed,
+            route,
+            timeout_seconds,
+            max_parts,
+            ..PaymentOptions::default()
+        }
+    }
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
-    let Arguments { invoice, idempotency_key, fee_limit_msat, endorsed, route, timeout_seconds, .. } = arguments;
-    let options = PaymentOptions {
-        idempotency_key,
-        fee_limit_msat,
-        endorsed,
-        route,
-        timeout_seconds,
-        max_parts: arguments.max_parts,
-        ..PaymentOptions::default()
-    };
-    let request = PaymentRequest { invoice: InvoiceSource::Text(invoice), options };
+    let options = arguments.options.into_request_options(arguments.amount_msat);
+    let request = PaymentRequest { invoice: InvoiceSource::Text(arguments.invoice), options };
     let payment = arguments.node.query_history(async |client| client.pay(&request).await)?;
-    arguments.format.print_fields(&payment)?;
+    report_payment(payment, &arguments.format)
+}
+
+/// Prints `payment`, and fails unless it has settled.
+pub fn report_payment(payment: PaymentView, format: &OutputFormat) -> CommandResult {
+    format.print_fields(&payment)?;
     match payment.status {
         PaymentStatus::Settled => Ok(()),
         PaymentStatus::Failed => {

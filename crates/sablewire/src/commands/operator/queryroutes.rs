@@ -14,7 +14,7 @@ use crate::{
 pub struct Arguments {
     /// An invoice, or the receiver's node id.
     destination: String,
-    /// The amount that the receiver gets. It is required with a node id.
+    /// The amount that the receiver gets. It is required with a node id, or an invoice without an amount.
     amount_msat: Option<Msat>,
     /// The limit on success and upfront fees together [default: 1% of the amount plus 50000].
     #[arg(long)]
@@ -36,8 +36,13 @@ pub fn run(arguments: Arguments) -> CommandResult {
         (Ok(receiver), Some(_)) => query.receiver = Some(receiver),
         (Ok(_), None) => return Err(Failure::InvalidInput(anyhow!("a node id needs AMOUNT_MSAT"))),
         (Err(_), None) => query.invoice = Some(destination.to_owned()),
+        (Err(_), Some(_)) if destination.to_lowercase().starts_with("sw1") => {
+            query.invoice = Some(destination.to_owned())
+        }
         (Err(error), Some(_)) => {
-            return Err(Failure::InvalidInput(anyhow!("with AMOUNT_MSAT, DESTINATION must be a node id: {error}")));
+            return Err(Failure::InvalidInput(anyhow!(
+                "with AMOUNT_MSAT, DESTINATION must be a node id or an invoice: {error}"
+            )));
         }
     }
     let quote = node.query_state(async |client| client.quote_routes(&query).await)?;

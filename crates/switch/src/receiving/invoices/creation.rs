@@ -3,9 +3,10 @@
 use rand::Rng;
 use sablewire_api::{CommandError, Hold, HoldAction, InvoiceRequest, InvoiceView, MAX_LABEL_BYTES};
 use sablewire_proto::{
-    LockHash, MAX_AMOUNT, MAX_HOLD_TICKS, Msat, Preimage,
+    LockHash, MAX_AMOUNT, MAX_HOLD_TICKS, Msat, PaymentSecret, Preimage,
     invoice::{InvoiceError, InvoiceTerms, LockRequest, MAX_DESCRIPTION_BYTES},
     lock::LockKind,
+    onion::FailureCode,
 };
 
 use super::{InvoiceExtension, InvoiceRecord, InvoiceRegistry, InvoiceState, schedule_expiry};
@@ -15,6 +16,8 @@ use crate::{
 };
 
 const DEFAULT_EXPIRY_MS: u64 = 3_600_000;
+/// How long the sender of a keysend can retry.
+const KEYSEND_EXPIRY_MS: u64 = 600_000;
 /// Sets the default of `min_claim_window_ms`.
 const MSAT_PER_CLAIM_WINDOW_SECOND: u64 = 100_000_000;
 
@@ -44,7 +47,10 @@ impl InvoiceRegistry {
         }
         let views = requests.into_iter().zip(earlier_records).map(|(request, earlier_record)| match earlier_record {
             Some(record) => record.to_view(),
-            None => self.insert_invoice(context, request),
+            None => {
+                let preimage = Preimage(context.rng.random());
+                self.insert_invoice(context, request, preimage, None).to_view()
+            }
         });
         Ok(views.collect())
     }
@@ -91,16 +97,39 @@ impl InvoiceRegistry {
         Ok(None)
     }
 
-    fn insert_invoice(&mut self, context: &mut Context, request: InvoiceRequest) -> InvoiceView {
+    /// Keysends that fail leave at least half of the limit on open invoices to the application.
+    pub fn insert_keysend_invoice(
+        &mut self,
+        context: &mut Context,
+        amount_msat: Msat,
+        preimage: Preimage,
+        payment_secret: PaymentSecret,
+    ) -> Result<InvoiceRecord, FailureCode> {
+        if !(context.config.min_keysend_msat.max(Msat(1))..=MAX_AMOUNT).contains(&amount_msat)
+            || self.open_count >= context.config.history_limit
+        {
+            return Err(FailureCode::PaymentRejected);
+        }
+        let request = InvoiceRequest { amount_msat, expiry_ms: Some(KEYSEND_EXPIRY_MS), ..InvoiceRequest::default() };
+        Ok(self.insert_invoice(context, request, preimage, Some(payment_secret)).clone())
+    }
+
+    /// `own_preimage` is unused if `request` has a hash. Only a keysend has a `given_secret`.
+    fn insert_invoice(
+        &mut self,
+        context: &mut Context,
+        request: InvoiceRequest,
+        own_preimage: Preimage,
+        given_secret: Option<PaymentSecret>,
+    ) -> &InvoiceRecord {
         let (hold, lock_request, now) = (get_hold(&request), get_lock_request(&request), context.clock.wall_time());
-        let own_preimage = Preimage(context.rng.random());
         let payment_hash = request.payment_hash.unwrap_or_else(|| own_preimage.compute_hash());
         let record = InvoiceRecord {
             index: self.history.next_index(),
             invoice: InvoiceTerms {
                 receiver: context.node_id,
                 payment_hash,
-                payment_secret: context.keyring.derive_payment_secret(&payment_hash),
+                payment_secret: given_secret.unwrap_or_else(|| context.keyring.derive_payment_secret(&payment_hash)),
                 amount_msat: request.amount_msat,
                 created_at_ms: now,
                 expires_at_ms: now.add_ms(request.expiry_ms.unwrap_or(DEFAULT_EXPIRY_MS)),
@@ -116,14 +145,22 @@ impl InvoiceRegistry {
             resolved_at: None,
             deadline: None,
             parts: None,
-            extension: InvoiceExtension { label: request.label.map(Box::from), ..InvoiceExtension::default() },
+            extension: InvoiceExtension {
+                label: request.label.map(Box::from),
+                is_keysend: given_secret.is_some(),
+                ..InvoiceExtension::default()
+            },
         };
-        let view = record.to_view();
+        let index = record.index;
         schedule_expiry(context, &record);
         self.open_count += 1;
         self.history.insert(record);
-        view
+        self.history.get(index).expect("the record was just inserted")
     }
+}
+
+pub(crate) fn compute_default_claim_window_ms(amount: Msat) -> u32 {
+    (amount.0 / MSAT_PER_CLAIM_WINDOW_SECOND * 1000).try_into().unwrap_or(u32::MAX)
 }
 
 fn get_hold(request: &InvoiceRequest) -> Hold {
@@ -135,8 +172,7 @@ fn get_lock_request(request: &InvoiceRequest) -> LockRequest {
     if request.payment_hash.is_some() {
         return LockKind::Plain.into();
     }
-    let default_window_ms =
-        (request.amount_msat.0 / MSAT_PER_CLAIM_WINDOW_SECOND * 1000).try_into().unwrap_or(u32::MAX);
+    let default_window_ms = compute_default_claim_window_ms(request.amount_msat);
     // An application that decides the hold has until the expiry.
     let min_claim_window_ms = (get_hold(request).action != HoldAction::Wait)
         .then(|| request.min_claim_window_ms.unwrap_or(default_window_ms));
@@ -158,8 +194,12 @@ fn find_differing_field(request: &InvoiceRequest, record: &InvoiceRecord) -> Opt
 
 fn validate_request(request: &InvoiceRequest, tick_ms: Option<u64>) -> Result<(), String> {
     let InvoiceRequest { amount_msat, ref description, hold, payment_hash, .. } = *request;
-    if !(Msat(1)..=MAX_AMOUNT).contains(&amount_msat) {
+    if amount_msat > MAX_AMOUNT {
         return Err(format!("amount_msat {amount_msat} is outside 1 to {MAX_AMOUNT}"));
+    }
+    // The incoming leg of a swap must not be accepted for less than the outgoing one.
+    if amount_msat == Msat::ZERO && payment_hash.is_some() {
+        return Err("an invoice with payment_hash needs amount_msat".into());
     }
     if let Some(length) =
         request.label.as_ref().map(String::len).filter(|length| !(1..=MAX_LABEL_BYTES).contains(length))

@@ -10,7 +10,7 @@ use record::{LockTerms, ReservationState};
 use sablewire_api::{CommandError, HoldAction};
 use sablewire_archive::Directory;
 use sablewire_proto::{
-    MAX_EXPIRY_TICKS, PayerId, PaymentHash, PaymentSecret, Tick,
+    MAX_EXPIRY_TICKS, Msat, PayerId, PaymentHash, PaymentSecret, Tick,
     invoice::InvoiceTerms,
     lock::{LockKind, PaymentId, Reservation},
     onion::FailureCode,
@@ -25,6 +25,7 @@ use crate::{
     runtime::{Context, Output, Task},
 };
 
+pub(crate) use creation::compute_default_claim_window_ms;
 pub(crate) use parts::InvoiceParts;
 pub(crate) use record::{InvoiceExtension, InvoiceRecord, InvoiceState};
 
@@ -65,7 +66,7 @@ impl InvoiceRegistry {
         payment_secret: PaymentSecret,
     ) -> Option<InvoiceRecord> {
         self.history.find_by_hash(payment_hash).filter(|record| {
-            record.invoice.payment_secret == payment_secret && htlc.amount >= record.invoice.amount_msat
+            record.invoice.payment_secret == payment_secret && htlc.amount >= record.invoice.amount_msat.max(Msat(1))
         })
     }
 
@@ -125,6 +126,8 @@ impl InvoiceRegistry {
         let record = self.history.get_mut(index).expect("an open invoice is in memory");
         record.accepted_at = Some(now);
         record.parts.iter_mut().filter(|_| !htlc.lock.hash.is_part()).for_each(|parts| parts.keys.clear());
+        let total = record.parts.as_ref().filter(|_| htlc.lock.hash.is_part()).map(|parts| parts.total);
+        record.set_received_amount(total.unwrap_or(htlc.amount));
         if let LockTerms::Reserved { state: state @ ReservationState::Unused, .. } = &mut record.lock_terms {
             *state = ReservationState::Used;
         }
@@ -145,8 +148,8 @@ impl InvoiceRegistry {
         }
     }
 
-    /// Records a payment of the invoice `index`. Returns false if the invoice cannot take it.
-    pub fn settle_invoice(&mut self, context: &mut Context, lost_period: LostPeriod, index: u64) -> bool {
+    /// Records a payment of `amount` for the invoice `index`. Returns false if the invoice cannot take it.
+    pub fn settle_invoice(&mut self, context: &mut Context, lost_period: LostPeriod, index: u64, amount: Msat) -> bool {
         self.history.load_entry(index);
         let is_payable = self.history.get(index).is_some_and(|record| match record.state {
             InvoiceState::Settled => false,
@@ -161,6 +164,7 @@ impl InvoiceRegistry {
             _ => true,
         });
         if is_payable {
+            self.history.get_mut(index).expect("the invoice is loaded").set_received_amount(amount);
             self.set_state(context, index, InvoiceState::Settled);
         }
         is_payable

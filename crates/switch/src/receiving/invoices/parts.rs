@@ -41,6 +41,8 @@ impl InvoiceRegistry {
             return false;
         };
         let (state, is_provisional, total) = (record.state, record.is_provisional, record.invoice.amount_msat);
+        // No part shows that it is the last one for an invoice without an amount.
+        let total = if total == Msat::ZERO { Msat(u64::MAX) } else { total };
         let parts = record.parts.get_or_insert_with(|| Box::new(InvoiceParts { total, ..InvoiceParts::default() }));
         parts.paid_amount = parts.paid_amount.saturating_add(amount);
         if parts.paid_amount < parts.total {
@@ -49,7 +51,8 @@ impl InvoiceRegistry {
             }
             return true;
         }
-        let is_payable = self.settle_invoice(context, lost_period, index);
+        let paid_amount = parts.paid_amount;
+        let is_payable = self.settle_invoice(context, lost_period, index, paid_amount);
         // An earlier part was paid by a registration that a lost period may have voided.
         if is_provisional && state != InvoiceState::Cancelled {
             self.mark_provisional(index);

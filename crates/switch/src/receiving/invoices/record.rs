@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_api::{HoldAction, InvoiceStatus, InvoiceView, Movement};
 use sablewire_archive::TimeBounds;
 use sablewire_proto::{
-    PaymentHash, Preimage, Tick, Timestamp,
+    Msat, PaymentHash, Preimage, Tick, Timestamp,
     invoice::{InvoiceTerms, LockRequest},
     lock::{LockKind, PaymentId, Reservation},
 };
@@ -146,6 +146,9 @@ pub(crate) struct InvoiceRecord {
 pub(crate) struct InvoiceExtension {
     pub label: Option<Box<str>>,
     pub settle_index: FeedIndex,
+    pub is_keysend: bool,
+    /// Of the last accepted or settled payment, unless it equals the invoice's amount.
+    pub received_amount: Option<Msat>,
 }
 
 impl InvoiceRecord {
@@ -173,6 +176,10 @@ impl InvoiceRecord {
         self.invoice.expires_at_ms <= now || self.is_reservation_cancelled()
     }
 
+    pub fn set_received_amount(&mut self, amount: Msat) {
+        self.extension.received_amount = Some(amount).filter(|amount| *amount != self.invoice.amount_msat);
+    }
+
     pub fn to_movement(&self) -> Movement {
         let reference = self.extension.label.as_deref().map(String::from);
         Movement { payment_hash: Some(self.invoice.payment_hash), reference, ..Movement::default() }
@@ -194,6 +201,9 @@ impl InvoiceRecord {
                 InvoiceState::Cancelled => InvoiceStatus::Cancelled,
                 InvoiceState::OutcomeUnknown => InvoiceStatus::OutcomeUnknown,
             },
+            received_msat: matches!(self.state, InvoiceState::Accepted(_) | InvoiceState::Settled)
+                .then(|| self.extension.received_amount.unwrap_or(self.invoice.amount_msat)),
+            is_keysend: self.extension.is_keysend,
             accepted_at_ms: self.accepted_at,
             resolved_at_ms: self.resolved_at.filter(|_| self.state.is_final()),
             detached_at_ms: self.resolved_at.filter(|_| !self.state.is_final()),

@@ -24,7 +24,9 @@ impl OutboundPayments {
             .filter(|record| !matches!(record.state, PaymentState::Failed { .. }));
         let conflict = match (key.and_then(|key| self.find_by_key(key)), same_hash) {
             (Some(record), _) if record.is_for_invoice(invoice) => return Ok(Some(record)),
-            (Some(record), _) => format!("idempotency_key {:?} belongs to another invoice", record.idempotency_key),
+            (Some(record), _) => {
+                format!("idempotency_key {:?} belongs to another invoice, receiver or amount", record.idempotency_key)
+            }
             (None, Some(record)) if !record.is_for_invoice(invoice) => format!(
                 "another invoice with payment_hash {payment_hash} is paid or pending under idempotency_key {:?}",
                 record.idempotency_key
@@ -58,7 +60,7 @@ impl OutboundPayments {
 
 pub(crate) fn validate_request(invoice: &Invoice, options: &PaymentOptions) -> Result<(), String> {
     if !(Msat(1)..=MAX_AMOUNT).contains(&invoice.amount_msat) {
-        return Err(format!("the invoice's amount_msat {} is outside 1 to {MAX_AMOUNT}", invoice.amount_msat));
+        return Err(format!("amount_msat {} is outside 1 to {MAX_AMOUNT}", invoice.amount_msat));
     }
     LockHash::validate_plain(invoice.payment_hash)?;
     options.idempotency_key.as_deref().map(validate_idempotency_key).transpose()?;

@@ -323,6 +323,7 @@ fn convert_outgoing(outgoing: old::OutgoingHtlc, is_detached: bool) -> OutgoingH
 fn convert_active_payment(active: old::ActivePayment) -> ActivePayment {
     let old::ActivePayment { fee_limit_msat, endorsed, expiry_tick, route, max_attempt_count, headroom, .. } = active;
     let options = PaymentOptions {
+        amount_msat: None,
         fee_limit_msat,
         endorsed,
         expiry_tick,

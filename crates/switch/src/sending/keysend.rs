@@ -1,0 +1,54 @@
+//! Pays a node without an invoice, by making up the one that its receiver will create. See journal/keysend.md.
+
+use rand::Rng;
+use sablewire_api::{CommandError, PaymentOptions, PaymentView};
+use sablewire_proto::{
+    NodeId, PaymentHash, PaymentSecret, Timestamp, encode,
+    invoice::{Invoice, derive_keysend_preimage},
+    lock::LockKind,
+};
+
+use crate::{Switch, receiving::compute_default_claim_window_ms};
+
+/// A keyed request may repeat one from this long ago, which a data loss has dropped. Its failure is then an unknown outcome.
+const MAX_REPEAT_DELAY_MS: u64 = 86_400_000;
+/// Exceeds the longest `timeout_seconds`. The node keeps the key for at least this long.
+const LIFETIME_MS: u64 = 2 * 86_400_000;
+
+impl Switch {
+    /// Like [`Self::send_payment`], for `options.amount_msat` to `receiver`.
+    pub fn send_keysend(&mut self, receiver: NodeId, options: PaymentOptions) -> Result<PaymentView, CommandError> {
+        let reject = |message: &str| Err(CommandError::InvalidArgument(message.into()));
+        let Some(amount_msat) = options.amount_msat else { return reject("a keysend needs amount_msat") };
+        if options.max_expiry_tick.is_some() {
+            return reject("a keysend cannot be the leg of a swap; omit max_expiry_tick");
+        }
+        let (context, key) = (&mut self.context, options.idempotency_key.as_deref());
+        let now = context.clock.wall_time();
+        // A repeat has the same hash even after a data loss, so the receiver accepts only one of them.
+        let (payment_secret, created_at_ms) = match key {
+            Some(key) => {
+                let input = blake3::derive_key("sablewire keysend key", &encode(&(receiver, key)));
+                (
+                    context.keyring.derive_payment_secret(&PaymentHash(input)),
+                    Timestamp(now.0.saturating_sub(MAX_REPEAT_DELAY_MS)),
+                )
+            }
+            None => (PaymentSecret(context.rng.random()), now),
+        };
+        let earlier_payment = key.and_then(|key| self.state.payments.find_by_key(key));
+        let invoice = Invoice {
+            receiver,
+            payment_hash: derive_keysend_preimage(&receiver, &payment_secret).compute_hash(),
+            payment_secret,
+            amount_msat,
+            created_at_ms,
+            expires_at_ms: earlier_payment.map_or(now.add_ms(LIFETIME_MS), |record| record.invoice_expiry),
+            hold_ms: 0,
+            description: String::new(),
+            lock_kind: LockKind::Attempt,
+            min_claim_window_ms: Some(compute_default_claim_window_ms(amount_msat)),
+        };
+        self.start_payment(invoice, options, true)
+    }
+}
