@@ -73,10 +73,10 @@ impl Switch {
 
     /// Every change of a channel or a late settle that the heartbeat's account includes has preceded it.
     pub(crate) fn reconcile_books(&mut self, heartbeat: &Heartbeat) {
-        let (now, totals) = (self.context.now(), *self.totals());
+        let (now, totals) = (self.context.clock.wall_time(), *self.totals());
         let accounting = &mut self.state.accounting;
         accounting.books.book_account(&totals, heartbeat);
-        if now < accounting.next_comparison_time {
+        if now.0.abs_diff(accounting.last_comparison_time.0) < MIN_INTERVAL_MS {
             return;
         }
         let balance_msat = accounting.books.compute_balance_msat(&totals);
@@ -110,7 +110,7 @@ impl Switch {
             }
             Some(_) => {}
         }
-        accounting.next_comparison_time = now.add_ms(MIN_INTERVAL_MS);
+        accounting.last_comparison_time = now;
     }
 
     /// Returns what the books should have for `link`: the node's share of it, corrected for the HTLCs that are booked earlier
