@@ -108,7 +108,9 @@ pub(crate) fn check_prepayment(
     let slot_prepayment_msat = ((typical_fee_msat / 2.0).ceil() as u64).min(terms.max_slot_prepayment_msat);
     let min_prepayment_msat = if needs_slot { slot_prepayment_msat } else { 0 };
 
-    if needs_slot && grant.excess.is_long {
+    // A large HTLC pays as much for each second of a long hold as a short one does.
+    let hold_ratio = request.max_hold_ticks as f64 * request.tick_ms as f64 / request.short_hold_ms.max(1) as f64;
+    if needs_slot && grant.excess.is_long && (terms.required_msat as f64) < hold_ratio * min_prepayment_msat as f64 {
         let (exposure, slot_limit) = (&channel.exposure, f64::from(request.slot_limit));
         let limit = (LONG_SHARE * slot_limit).max(MIN_LONG_COUNT);
         let free_share = 1.0 - exposure.long_reserve_count / (PROTECTED_LONG_SHARE * slot_limit);

@@ -86,6 +86,11 @@ fn long_htlcs_beyond_half_of_the_slots_need_a_sender_with_history() {
     let expected = PrepaymentRefusal::LongHold { long_count: 242, limit: 242, min_prepayment_msat: PREPAYMENT_MSAT };
     assert_eq!(refusal, Some(expected));
     assert!(add_htlc(&mut node, &build_forward(NEWCOMER), PAID).is_ok());
+    // 2,000 ticks are 3.6 short holds.
+    for (required_msat, is_admitted) in [(1750, false), (1800, true)] {
+        let terms = PrepaymentTerms { prepaid_msat: required_msat, required_msat, ..PAID };
+        assert_eq!(add_htlc(&mut node, &jam, terms).is_ok(), is_admitted, "required_msat {required_msat}");
+    }
     let swap = Request { is_endorsed: false, ..build_long_forward(CUSTOMER) };
     let swap_count = std::iter::from_fn(|| add_htlc(&mut node, &swap, PAID).ok()).count();
     assert!((20..=49).contains(&swap_count), "{swap_count} swaps");

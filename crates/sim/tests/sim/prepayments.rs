@@ -1,7 +1,7 @@
 //! Quotes and prepayments. The forwarder Q has a congested channel to R, and the senders' other routes are longer.
 
 use sablewire_admission::PolicyKind;
-use sablewire_api::{ForwardError, HoldAction, PaymentOptions, PaymentStatus, PaymentView};
+use sablewire_api::{ForwardError, HoldAction, InvoiceRequest, PaymentOptions, PaymentStatus, PaymentView};
 use sablewire_proto::{
     Msat, Tick,
     onion::{FailureCode, FailurePacket},
@@ -18,7 +18,8 @@ const UPSTREAM: NodeIndex = 1;
 const Q: NodeIndex = 2;
 const R: NodeIndex = 3;
 const JAMMER: NodeIndex = 4;
-const DETOUR: NodeIndex = 5;
+const LAST: NodeIndex = 5;
+const DETOUR: NodeIndex = 6;
 const PATH: [NodeIndex; 4] = [SENDER, UPSTREAM, Q, R];
 /// Of each forwarder, for `AMOUNT`.
 const SUCCESS_FEE: Msat = Msat(1100);
@@ -28,7 +29,7 @@ const PREPAYMENT: Msat = Msat(550);
 const GENERAL_SLOT_COUNT: usize = 5;
 
 fn start_congested_network(has_detour: bool, configure: impl FnOnce(&mut WorldConfig)) -> World {
-    let ends = [[SENDER, UPSTREAM], [UPSTREAM, Q], [Q, R], [JAMMER, Q]];
+    let ends = [[SENDER, UPSTREAM], [UPSTREAM, Q], [Q, R], [JAMMER, Q], [R, LAST]];
     let detour = [[UPSTREAM, DETOUR], [DETOUR, DETOUR + 1], [DETOUR + 1, R]];
     let mut world = start_network(&[&ends[..], if has_detour { &detour } else { &[] }].concat(), |config| {
         let admission = &mut config.switch.admission;
@@ -193,6 +194,26 @@ fn prepayment_is_credited_once_whichever_node_restarts() {
         world.inject_fault(node, FaultAction::PowerLoss, 50);
         assert_promises(&mut world);
     }
+}
+
+#[test]
+fn payment_takes_a_short_deadline_when_long_htlcs_hold_half_of_the_slots() {
+    let mut world = start_congested_network(false, |config| {
+        config.switch.final_expiry_ticks = 130;
+        config.switch.admission.general_slot_percent = 40;
+    });
+    for jammer in [JAMMER, UPSTREAM].repeat(125) {
+        let invoice = create_invoice(&mut world, R, build_request(HoldAction::Wait, 0));
+        pay_invoice(&mut world, &[jammer, Q, R], &invoice, Some(Tick(2000)));
+    }
+    world.run_for(100);
+    // With that claim window the default deadline would follow the last hop's expiry.
+    let request = InvoiceRequest { amount_msat: Msat(1000), min_claim_window_ms: Some(3000), ..Default::default() };
+    let (invoice, path) = (create_invoice(&mut world, LAST, request), [SENDER, UPSTREAM, Q, R, LAST]);
+    world.refusals.clear();
+    pay_invoice(&mut world, &path, &invoice, None);
+    wait_for_status(&mut world, SENDER, invoice.payment_hash, PaymentStatus::Settled);
+    assert!(matches!(world.refusals[..], [(Q, ForwardError::LongHoldLimit { .. })]), "{:?}", world.refusals);
 }
 
 #[test]

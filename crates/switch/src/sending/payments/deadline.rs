@@ -14,6 +14,7 @@ use sablewire_proto::{
 use super::{
     OutboundPayments,
     attempt::Step,
+    prepayment::find_short_window_ms,
     record::{ActivePayment, Attempt, PaymentRecord, PaymentState},
     route::PricedRoute,
 };
@@ -185,6 +186,12 @@ impl ActivePayment {
         let min_ms = if timeout_seconds.is_some() { context.config.claim_deadline_ms } else { base_ms };
         let window_ms = doubled_ms.min(self.measure_remaining_ms(context)).max(min_ms);
         let final_expiry = route.compute_final_expiry();
+        if let Some(max_ms) =
+            find_short_window_ms(context, route.prepayments, receiver_ms, self.deadline_history.missed_count)
+            && to_tick(context.config.claim_deadline_ms / 4) < final_expiry
+        {
+            return ClaimDeadline::new(to_tick(window_ms.min(max_ms)).min(final_expiry));
+        }
         ClaimDeadline::new(to_tick(window_ms).min(final_expiry)).filter(|_| to_tick(min_ms) < final_expiry)
     }
 

@@ -25,6 +25,8 @@ const OVERDUE_MS: u64 = 2000;
 const MAX_OVERDUE_COUNT: usize = 2;
 /// A suspect receiver gets one prepaid attempt in this time.
 const SUSPECT_INTERVAL_MS: u64 = 10_000;
+/// A forwarder whose tick is this far behind still finds an attempt short.
+const TICK_LAG_MS: u64 = 500;
 const MAX_RECEIVER_COUNT: usize = 4096;
 
 /// What the quotes of one payment have shown since the node's start.
@@ -72,6 +74,19 @@ impl PrepaidReceivers {
     pub fn record_settlement(&mut self, receiver: &NodeId) {
         self.0.remove(receiver);
     }
+}
+
+/// Returns the longest time to a claim deadline, besides the `receiver_ms` that the invoice adds, with which an attempt that
+/// prepays for a slot stays short. After a missed deadline it stays short only if a forwarder insists.
+pub(super) fn find_short_window_ms(
+    context: &Context,
+    prepayments: Prepayments,
+    receiver_ms: u64,
+    missed_count: u32,
+) -> Option<u64> {
+    let (min_ms, max_ms) = (context.config.claim_deadline_ms, compute_short_hold_ms(0).checked_sub(receiver_ms)?);
+    let is_needed = prepayments.requires_short_hold || (prepayments.has_scarce_slots && missed_count == 0);
+    (is_needed && min_ms <= max_ms).then(|| max_ms.saturating_sub(TICK_LAG_MS).max(min_ms))
 }
 
 impl ActivePayment {
