@@ -57,6 +57,11 @@ impl Demand {
         (duration_ms / self.compute_window_ms(decay)).min(max_window_count) * self.volume_msat.get_value(decay)
     }
 
+    /// Returns the number and the volume of the payments in a second.
+    pub fn estimate_rates(&self, decay: Decay) -> [f64; 2] {
+        [self.payment_count, self.volume_msat].map(|sum| 1000.0 * sum.get_value(decay) / self.compute_window_ms(decay))
+    }
+
     /// At a constant rate, the sums cover twice the payments' mean age, and at most the decay's time constant.
     fn compute_window_ms(&self, decay: Decay) -> f64 {
         let mean_age_ms = (decay.now_ms as f64 - self.mean_fulfilled_at_ms).max(1.0);

@@ -182,6 +182,8 @@ pub fn list_cases() -> Vec<Case> {
     };
     let ignored_fulfills =
         Strategy { tactic: Tactic::IgnoreFulfills, source_count: 24, hold_ms: 0, jams_per_second: 1000, ..settling };
+    let incomplete_sets =
+        Strategy { tactic: Tactic::IncompleteSets, source_count: 40, sink_count: 1, jams_per_second: 1000, ..adjacent };
     let probed = Workload { has_probes: true, ..unchanged };
     let varied_attacks = [
         ("30-slots", ALL, slot_jam, limit_slots(30, 200)),
@@ -226,6 +228,8 @@ pub fn list_cases() -> Vec<Case> {
         ),
         ("renewed-jam", &ALL[..2], RENEWED_JAM, probed),
         ("slow-shops", &ALL[..2], RENEWED_JAM, Workload { has_slow_shops: true, ..probed }),
+        ("incomplete-parts", FREE, incomplete_sets, probed),
+        ("infrequent-incomplete-parts", FREE, incomplete_sets, infrequent),
         ("renewed-settling-jam", FREE, Strategy { outcome: Outcome::Settle, ..RENEWED_JAM }, probed),
         ("declined-quotes", FREE, Strategy { pays_quotes: false, ..RENEWED_JAM }, probed),
         ("init-slow-jam", &ALL[..2], Strategy { hold_ms: large_htlcs.hold_ms, ..SLOW_JAM }, init),

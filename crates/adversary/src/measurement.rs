@@ -124,7 +124,7 @@ fn sum_jam_costs_msat(environment: &Environment, scenario: &Scenario, records: &
     let end_ms = environment.attack_range_ms().end;
     let costs_msat = scenario.payments.iter().zip(&records.results).filter_map(|(row, result)| {
         let is_counted = scenario.attackers.contains(&row.sender)
-            && is_forwarded_over(row, environment.target())
+            && (row.route.is_none() || is_forwarded_over(row, environment.target()))
             && (result.is_settled() || result.latency_ms >= MIN_HELD_MS);
         let share = (end_ms.saturating_sub(row.time_ms) as f64 / result.latency_ms.max(1) as f64).min(1.0);
         is_counted.then(|| share * (result.success_fee_msat + result.upfront_fee_msat).0 as f64)

@@ -4,7 +4,8 @@ use std::path::Path;
 
 use sablewire_admission::PolicyKind;
 use sablewire_report::{
-    Bar, format_percentage, format_table, render_bar_chart, render_document, render_table, render_target,
+    Bar, format_integer, format_percentage, format_table, render_bar_chart, render_document, render_table,
+    render_target,
 };
 use sablewire_scenario::{
     FileError,
@@ -15,16 +16,17 @@ use sablewire_scenario::{
     },
 };
 
-use crate::{Results, Row};
+use crate::{Measurement, Results, Row};
 
 /// Victims are promised this part of their baseline success.
 const PROMISED_RETENTION: f64 = 0.9;
 #[rustfmt::skip]
-const CSV_COLUMNS: [&str; 22] = [
+const CSV_COLUMNS: [&str; 26] = [
     "case", "policy", "topology", "seed", "baseline_success", "victim_retention", "unendorsed_success", "swap_success",
     "group_success", "upfront_fee_share", "target_revenue_msat", "honest_revenue_msat", "attacker_cost_msat",
     "spent_budget", "budget_unit_msat", "group_success_fee_msat", "group_upfront_fee_msat",
     "control_group_upfront_fee_msat", "control_revenue_msat", "denied_revenue_msat", "strategy", "good_standing_retention",
+    "newcomer_success", "long_swap_success", "honest_fee_ratio", "jam_cost_msat",
 ];
 
 type Table = Vec<Vec<String>>;
@@ -48,6 +50,10 @@ impl Row {
 
     fn get_budget(&self) -> f64 {
         self.case.strategy.map_or(0.0, |strategy| strategy.budget)
+    }
+
+    fn compute_relative_revenue(&self) -> f64 {
+        self.measurement.target_revenue_msat as f64 / self.control.target_revenue_msat.max(1) as f64
     }
 
     fn compute_relative_cost(&self) -> f64 {
@@ -150,6 +156,31 @@ impl Results {
         table
     }
 
+    fn build_cost_table(&self) -> Table {
+        let header = "case,policy,jam cost msat,denied msat,newcomers,long swaps,honest fees,target revenue";
+        let mut table = vec![header.split(',').map(str::to_owned).collect()];
+        for rows in self.split_by_case().filter(|rows| rows[0].case.strategy.is_some()).flat_map(split_by_policy) {
+            let format_mean = |get_msat: fn(&Row) -> f64| {
+                format_integer(compute_mean(rows, |row| Some(get_msat(row))).unwrap_or_default() as i64)
+            };
+            let mut cells = vec![
+                rows[0].case.name.clone(),
+                rows[0].policy.to_string(),
+                format_mean(|row| row.measurement.jam_cost_msat as f64),
+                format_mean(|row| row.compute_denied_revenue_msat() as f64),
+            ];
+            let rates = [
+                compute_mean(rows, |row| row.measurement.newcomer_success),
+                compute_mean(rows, |row| row.measurement.long_swap_success),
+                compute_mean(rows, |row| Some(row.measurement.honest_fee_ratio? / row.control.honest_fee_ratio?)),
+                compute_mean(rows, |row| Some(row.compute_relative_revenue())),
+            ];
+            cells.extend(rates.map(format_percentage));
+            table.push(cells);
+        }
+        table
+    }
+
     fn build_detail_table(&self) -> Table {
         let header = "case,policy,worst baseline,worst victims,worst in good standing,mean unendorsed,mean swaps,\
                       worst target revenue,mean upfront share,worst upfront share of the group,\
@@ -162,9 +193,7 @@ impl Results {
                 find_minimum(rows, |row| row.measurement.good_standing_retention),
                 compute_mean(rows, |row| row.measurement.unendorsed_success),
                 compute_mean(rows, |row| row.measurement.swap_success),
-                find_minimum(rows, |row| {
-                    Some(row.measurement.target_revenue_msat as f64 / row.control.target_revenue_msat.max(1) as f64)
-                }),
+                find_minimum(rows, |row| Some(row.compute_relative_revenue())),
                 compute_mean(rows, |row| Some(row.measurement.upfront_fee_share)),
                 rows.iter().filter_map(Row::compute_group_upfront_share).reduce(f64::max),
             ];
@@ -179,7 +208,7 @@ impl Results {
         table
     }
 
-    fn build_summary_tables(&self) -> [(&'static str, Table, usize); 3] {
+    fn build_summary_tables(&self) -> [(&'static str, Table, usize); 4] {
         [
             ("Success of the victims, or of the case's group: worst run / mean", self.build_headline_table(), 1),
             (
@@ -191,6 +220,11 @@ impl Results {
                 "Least budget that pushes victims under 90%; 1x is the target's honest revenue before the attack",
                 self.build_budget_table(),
                 3,
+            ),
+            (
+                "What the held jams cost and the revenue that they denied, as means; fees and revenue are relative to no attack",
+                self.build_cost_table(),
+                2,
             ),
         ]
     }
@@ -242,7 +276,7 @@ impl Results {
         let tables = self.build_summary_tables().into_iter().chain([details]);
         let mut sections = vec![("Verdicts", self.render_verdicts())];
         for (heading, (description, rows, text_column_count)) in
-            ["Success", "Good standing", "Budgets", "Details"].into_iter().zip(tables)
+            ["Success", "Good standing", "Budgets", "Costs", "Details"].into_iter().zip(tables)
         {
             let table = sablewire_report::Table { numeric_columns: text_column_count..rows[0].len(), rows };
             sections.push((heading, format!("<p>{description}.</p>\n{}", render_table(heading, &table))));
@@ -260,7 +294,10 @@ impl Results {
                 row.control.target_revenue_msat,
                 row.compute_denied_revenue_msat(),
             );
-            (labels, &row.measurement, control, strategy, row.measurement.good_standing_retention)
+            let Measurement { newcomer_success, long_swap_success, honest_fee_ratio, jam_cost_msat, .. } =
+                row.measurement;
+            let costs = (newcomer_success, long_swap_success, honest_fee_ratio, jam_cost_msat);
+            (labels, &row.measurement, control, strategy, row.measurement.good_standing_retention, costs)
         });
         write_table(&output_directory.join("attacks.csv"), &CSV_COLUMNS, records)?;
         write_text(&output_directory.join("attacks.html"), &self.render_page())

@@ -136,6 +136,11 @@ pub struct AlertCounts {
     /// What this node has earned. While the alert is active, it includes the pending forwards.
     pub upfront_fee_msat: Msat,
     pub success_fee_msat: Msat,
+    /// The part of `upfront_fee_msat` that refused, failed and pending forwards have paid. It is what a jam has cost its
+    /// senders here, unless the jam settles.
+    #[serde(default)]
+    #[borsh(skip)]
+    pub unsettled_fee_msat: Msat,
 }
 
 impl AlertCounts {
@@ -146,6 +151,7 @@ impl AlertCounts {
         self.failed_count += other.failed_count;
         self.upfront_fee_msat = self.upfront_fee_msat.saturating_add(other.upfront_fee_msat);
         self.success_fee_msat = self.success_fee_msat.saturating_add(other.success_fee_msat);
+        self.unsettled_fee_msat = self.unsettled_fee_msat.saturating_add(other.unsettled_fee_msat);
     }
 }
 
@@ -161,6 +167,9 @@ pub struct AttackAlert {
     pub updated_at_ms: Timestamp,
     #[serde(flatten)]
     pub counts: AlertCounts,
+    /// An estimate: the fees that the channel usually earns in the alert's time, less those of the forwards that settled. Null
+    /// in the alert's first 2 s, and under other policies than `headroom`.
+    pub denied_fee_msat: Option<Msat>,
     /// The incoming channels, in descending order of what their peer has held, or in a flood of their failures.
     pub sources: Vec<AlertSource>,
 }

@@ -32,7 +32,7 @@ pub fn format_percentage(rate: Option<f64>) -> String {
 }
 
 /// Separates groups of three digits with commas.
-pub(crate) fn format_integer(value: impl Into<i128>) -> String {
+pub fn format_integer(value: impl Into<i128>) -> String {
     let value: i128 = value.into();
     match value {
         ..0 => format!("-{}", format_integer(-value)),

@@ -3,6 +3,7 @@
 mod availability;
 mod bar_chart;
 mod chart;
+mod denied_revenue;
 mod format;
 mod histogram;
 mod html;
@@ -16,7 +17,7 @@ use std::path::Path;
 
 pub use availability::{Availability, FaultScores, FaultSeries, Outage, RouteScores, Score, find_healthy_rows};
 pub use bar_chart::{Bar, render_bar_chart};
-pub use format::{Table, format_mebibytes, format_percentage, format_table};
+pub use format::{Table, format_integer, format_mebibytes, format_percentage, format_table};
 pub use html::{render_document, render_table, render_target};
 pub use report::{Condition, MainFigure, PeriodReport, Report, ResourceReport, Revenue};
 use sablewire_audit::{Rows, RunRecords, write_run_with_rows};

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     availability::Availability,
+    denied_revenue::measure_denied_revenue_msat,
     format::{format_optional, format_percentage},
     statistics::{Group, GroupCounter, GroupStatistics, Latency, compute_ratio},
     timing::Timing,
@@ -43,6 +44,8 @@ pub struct Report {
     pub victim_success: VictimSuccess,
     /// The fees that attackers paid, ledger fees included, less the fees that they earned.
     pub attacker_net_cost_msat: i64,
+    /// The target channels' success fees for the payments that the attack has made fail. `None` without an attack phase.
+    pub denied_revenue_msat: Option<u64>,
     pub force_close_count: u64,
     /// The HTLCs that all nodes sent, for every class and attempt.
     pub hop_count: u64,
@@ -169,6 +172,7 @@ impl Report {
             main_figure: MainFigure::build(scenario, &phases, &victim_success, &audit),
             victim_success,
             attacker_net_cost_msat,
+            denied_revenue_msat: measure_denied_revenue_msat(scenario, rows),
             force_close_count: records.ledger.transaction_counts.force_close,
             hop_count,
             resources: ResourceReport::build(&records.samples.resources, hop_count, node_count),

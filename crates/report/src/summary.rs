@@ -139,6 +139,10 @@ impl Report {
             ("Target revenue, baseline", format_revenue(PhaseName::Baseline)),
             ("Target revenue, attack", format_revenue(PhaseName::Attack)),
             ("Attackers' net cost", format!("{} msat", format_integer(self.attacker_net_cost_msat))),
+            (
+                "Target revenue denied",
+                format_optional(self.denied_revenue_msat, |msat| format!("{} msat", format_integer(msat))),
+            ),
             ("Honest p99 latency", format_optional(honest.latency, |latency| format!("{} ms", latency.p99_ms))),
             ("Force-closes", format_integer(self.force_close_count)),
             ("Hops", format_integer(self.hop_count)),

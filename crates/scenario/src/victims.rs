@@ -1,6 +1,7 @@
 //! The rows that promise 5 protects. The set follows from the scenario files alone.
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
+use sablewire_proto::Msat;
 
 use crate::{Channel, Outcome, Payment, PaymentClass, Scenario};
 
@@ -15,6 +16,32 @@ impl Scenario {
     /// Returns for each row whether it is a victim.
     pub fn find_victims(&self) -> Vec<bool> {
         self.payments.iter().map(self.build_victim_filter()).collect()
+    }
+
+    /// Returns the success fee that the target channels advertise for a row. Without a route, and if the targets separate
+    /// its sender from its receiver, that is the fee of the cheapest target at the end that has fewer of them.
+    pub fn build_target_fee_function(&self) -> impl Fn(&Payment) -> Msat + use<> {
+        let list_directions = |channel: &Channel| {
+            [0, 1].map(|side| ([channel.nodes[side], channel.nodes[1 - side]], channel.policies[side]))
+        };
+        let policies: HashMap<_, _> = self.list_target_channels().into_iter().flat_map(list_directions).collect();
+        let components = self.topology.label_components(|channel| !self.target_channels.contains(&channel.scid));
+        move |payment: &Payment| {
+            if let Some(route) = &payment.route {
+                let policies = route.windows(2).filter_map(|hop| policies.get(hop));
+                return policies.map(|policy| policy.compute_success_fee(payment.amount_msat)).sum();
+            }
+            let ends = [payment.sender, payment.receiver].map(|node| components[node as usize]);
+            if ends[0] == ends[1] {
+                return Msat::ZERO;
+            }
+            let count_and_price = |side: usize| {
+                let policies = policies.iter().filter(|(hop, _)| components[hop[side] as usize] == ends[side]);
+                let fees = policies.map(|(_, policy)| policy.compute_success_fee(payment.amount_msat));
+                (fees.clone().count(), fees.min().unwrap_or_default())
+            };
+            count_and_price(0).min(count_and_price(1)).1
+        }
     }
 
     /// Returns a test of whether a row is a victim: an endorsed `honest` row with outcome `settle` whose route

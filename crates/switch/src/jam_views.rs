@@ -24,6 +24,12 @@ impl Switch {
         Some(UnacknowledgedAdd { sequence, age_ms })
     }
 
+    /// Returns the success fees that the channel `scid` usually earns in a second, if the admission policy knows them.
+    pub fn estimate_fee_rate(&self, scid: Scid) -> Option<f64> {
+        let policy = &self.state.links.find(scid)?.info().policy;
+        self.admission().estimate_fee_rate(scid.0, policy.base_fee_msat.0, policy.fee_rate_ppm, self.context.now().0)
+    }
+
     /// Returns the incoming channel of each unfinished forward to `scid`, and the upfront fee that this node keeps of it.
     pub fn list_pending_upfront_fees(&self, scid: Scid) -> impl Iterator<Item = (Scid, Msat)> {
         let circuits = &self.state.circuits;

@@ -61,6 +61,9 @@ pub struct Incident {
     pub counts_by_incoming_scid: HashMap<Scid, AlertCounts>,
     /// The sums of `Holding::share_ppm` over the slot checks, which keep the ranking after the HTLCs have resolved.
     share_sums_by_incoming_scid: HashMap<Scid, u64>,
+    /// What the channel earned in a second before the incident, in msat.
+    #[borsh(skip)]
+    pub(super) usual_fee_rate: Option<f64>,
 }
 
 impl Incident {
@@ -79,7 +82,16 @@ impl Incident {
             updated_at: now,
             counts_by_incoming_scid,
             share_sums_by_incoming_scid,
+            usual_fee_rate: None,
         }
+    }
+
+    /// Returns by how much the fees of the settled forwards in `total`, the sum of the counts, fall short of the usual ones.
+    pub fn estimate_denied_fee(&self, total: AlertCounts, now: Timestamp) -> Option<Msat> {
+        let duration_ms = now.min(self.updated_at.add_ms(2 * WINDOW_MS)).ms_since(self.started_at);
+        let earned_fee =
+            total.success_fee_msat.saturating_add(total.upfront_fee_msat.saturating_sub(total.unsettled_fee_msat));
+        Some(Msat((self.usual_fee_rate? * duration_ms as f64 / 1000.0) as u64).saturating_sub(earned_fee))
     }
 
     /// Sorts `sources` by what each peer has held during the incident and holds now, over all its channels. Refusals

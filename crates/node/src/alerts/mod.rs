@@ -12,7 +12,7 @@ use std::{collections::VecDeque, mem, path::Path};
 
 use foldhash::HashMap;
 use sablewire_api::{AlertCounts, AlertKind, Bucket, ForwardError, ForwardEvent, ForwardStatus};
-use sablewire_proto::{Scid, Timestamp, onion::FailureCode};
+use sablewire_proto::{Msat, Scid, Timestamp, onion::FailureCode};
 use sablewire_switch::{ReservationEvent, Switch, UnacknowledgedAdd};
 
 pub use self::incident::{Incident, measure_holdings, remove_idle_sources};
@@ -101,6 +101,11 @@ impl AttackDetector {
             settled_count: (event.status == ForwardStatus::Settled).into(),
             upfront_fee_msat: event.upfront_fee_msat,
             success_fee_msat: event.success_fee_msat,
+            unsettled_fee_msat: if event.status == ForwardStatus::Settled {
+                Msat::ZERO
+            } else {
+                event.upfront_fee_msat
+            },
             ..AlertCounts::default()
         };
         match reservation_event {
@@ -156,7 +161,8 @@ impl AttackDetector {
     ) -> Option<Incident> {
         let (scid, now) = (get_known_outgoing_scid(event)?, event.resolved_at_ms);
         let is_refused = event.refusal.as_ref().is_some_and(|error| {
-            error.failure_code() == FailureCode::ChannelCongested || matches!(error, ForwardError::BalanceHeld { .. })
+            error.failure_code() == FailureCode::ChannelCongested
+                || matches!(error, ForwardError::BalanceHeld { .. } | ForwardError::LongHoldLimit { .. })
         });
         let (is_failed, age_ms) = (event.status == ForwardStatus::Failed, now.ms_since(event.received_at_ms));
         let counts = AlertCounts { refused_count: is_refused.into(), failed_count: is_failed.into(), ..counts };
@@ -223,6 +229,7 @@ impl AttackDetector {
         self.windows.retain(|_, window| window.has_recent_failure(now));
         for incident in self.incidents.iter_mut().filter(|incident| incident.is_active(now)) {
             incident.record_holdings(&measure_holdings(switch, incident.scid));
+            incident.usual_fee_rate = incident.usual_fee_rate.or_else(|| switch.estimate_fee_rate(incident.scid));
         }
         incidents.extend(self.count_unmatched_requests(now, switch));
         for (scid, kind, incoming_scids) in switch.list_held_channels(MIN_HOLD_MS) {

@@ -265,10 +265,48 @@ fn alert_counts_every_forward_once_and_survives_in_its_file() {
         failed_count: 0,
         upfront_fee_msat: Msat(660),
         success_fee_msat: Msat(33_000),
+        unsettled_fee_msat: Msat(330),
     };
     assert_eq!(read_counts(), [expected]);
     assert!(detector.take_due_write(Timestamp(WINDOW_MS), true).is_none(), "nothing has changed");
 
     std::fs::write(directory.path().join("alerts"), [1; 40]).unwrap();
     assert_eq!(read_counts(), []);
+}
+
+#[test]
+fn denied_fee_is_the_usual_income_less_the_fees_of_settled_forwards() {
+    let mut incident = Incident::new(Scid(2), AlertKind::Congestion, Timestamp(1000), HashMap::default());
+    let total = AlertCounts {
+        success_fee_msat: Msat(400),
+        upfront_fee_msat: Msat(9000),
+        unsettled_fee_msat: Msat(8900),
+        ..AlertCounts::default()
+    };
+    assert_eq!(incident.estimate_denied_fee(total, Timestamp(11_000)), None);
+    incident.usual_fee_rate = Some(100.0);
+    // The incident ends 20 s after its last update.
+    for (now_ms, expected_msat) in [(2000, 0), (11_000, 500), (21_000, 1500), (99_000, 1500)] {
+        assert_eq!(incident.estimate_denied_fee(total, Timestamp(now_ms)), Some(Msat(expected_msat)), "{now_ms} ms");
+    }
+}
+
+#[test]
+fn alerts_are_read_with_and_without_their_fees() {
+    let directory = tempfile::tempdir().unwrap();
+    let (counts, shares) = (vec![(Scid(1), [30u64, 4, 20, 6, 50, 4000])], vec![(Scid(1), 7u64)]);
+    let incidents = vec![(Scid(2), AlertKind::Congestion, [Timestamp(8), Timestamp(5), Timestamp(9)], counts, shares)];
+    std::fs::write(directory.path().join("alerts"), crate::frame::encode_frame(&(1u8, incidents))).unwrap();
+    let detector = AttackDetector::load(directory.path());
+    let incident = detector.incidents().next().unwrap();
+    let AlertCounts { refused_count, success_fee_msat, .. } = incident.counts_by_incoming_scid[&Scid(1)];
+    assert_eq!((incident.started_at, incident.updated_at), (Timestamp(5), Timestamp(9)));
+    assert_eq!((refused_count, success_fee_msat), (20, Msat(4000)));
+
+    let mut incident = incident.clone();
+    incident.usual_fee_rate = Some(2.5);
+    incident.counts_by_incoming_scid.get_mut(&Scid(1)).unwrap().unsettled_fee_msat = Msat(45);
+    AlertFile::new(directory.path()).prepare_write(&[incident.clone()].into())();
+    let stored = AlertFile::new(directory.path()).read_incidents().remove(0).unwrap();
+    assert_eq!((stored.usual_fee_rate, stored.counts_by_incoming_scid), (Some(2.5), incident.counts_by_incoming_scid));
 }

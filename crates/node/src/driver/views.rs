@@ -98,10 +98,11 @@ impl Driver {
             counts_by_scid.entry(*scid).or_default();
         }
         for (scid, upfront_fee_msat) in self.switch.list_pending_upfront_fees(incident.scid).filter(|_| is_active) {
-            counts_by_scid
-                .entry(scid)
-                .or_default()
-                .add_counts(AlertCounts { upfront_fee_msat, ..AlertCounts::default() });
+            counts_by_scid.entry(scid).or_default().add_counts(AlertCounts {
+                upfront_fee_msat,
+                unsettled_fee_msat: upfront_fee_msat,
+                ..AlertCounts::default()
+            });
         }
         let mut total = AlertCounts::default();
         let mut sources = Vec::new();
@@ -130,6 +131,7 @@ impl Driver {
             started_at_ms: incident.started_at,
             updated_at_ms: incident.updated_at,
             counts: total,
+            denied_fee_msat: incident.estimate_denied_fee(total, self.wall_time),
             sources,
         })
     }

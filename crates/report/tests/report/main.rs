@@ -26,6 +26,26 @@ fn figures_follow_from_the_records() {
 }
 
 #[test]
+fn denied_revenue_is_the_targets_fee_for_the_payments_that_only_the_attack_phase_lost() {
+    let (mut scenario, mut records) = build_run();
+    assert_eq!(Report::build(&scenario, &records).denied_revenue_msat, Some(0));
+    let is_victim = scenario.find_victims();
+    let [baseline_index, attack_index] = [PhaseName::Baseline, PhaseName::Attack].map(|phase| {
+        let range_ms = scenario.find_phase_range(phase).unwrap();
+        (0..).find(|&index: &usize| is_victim[index] && range_ms.contains(&scenario.payments[index].time_ms)).unwrap()
+    });
+    records.results[attack_index] = PaymentResult::not_started("channel_congested", 0);
+    let fee =
+        scenario.list_target_channels()[0].policies[0].compute_success_fee(scenario.payments[attack_index].amount_msat);
+    for route in [None, Some([1, 2].into())] {
+        scenario.payments[attack_index].route = route;
+        assert_eq!(Report::build(&scenario, &records).denied_revenue_msat, Some(fee.0));
+    }
+    records.results[baseline_index] = records.results[attack_index].clone();
+    assert_eq!(Report::build(&scenario, &records).denied_revenue_msat, Some(0));
+}
+
+#[test]
 fn each_unmet_condition_voids_the_main_figure() {
     for (failed_row, latency_ms, pending_htlc_count, expected) in [
         (None, 250, 0, [true, true, true, true]),

@@ -44,6 +44,12 @@ pub struct Arguments {
     /// The number of consecutive seeds
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=1000))]
     seed_count: u32,
+    /// The length of a tick in every case but the adaptive ones [default: 25, or 1000 in the cases that imitate `sablewire init`]
+    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u64).range(25..=1000))]
+    tick_ms: Option<u64>,
+    /// Add newcomers and long swaps to every attack, and report their success
+    #[arg(long)]
+    probes: bool,
     /// A TOML file with admission settings, which apply to every policy
     #[arg(long, value_name = "FILE")]
     admission_config: Option<PathBuf>,
@@ -91,8 +97,12 @@ pub fn run(arguments: Arguments) -> CommandResult {
     let seeds = u64::from(seed)..u64::from(seed) + u64::from(seed_count);
     let environments =
         arguments.topologies.iter().flat_map(|graph| seeds.clone().map(move |seed| Environment::new(graph, seed)));
-    let (cases, budgets) =
+    let (mut cases, budgets) =
         if cases.is_empty() && budgets.is_empty() { (list_cases(), DEFAULT_BUDGETS.into()) } else { (cases, budgets) };
+    for case in &mut cases {
+        case.workload.tick_ms = arguments.tick_ms;
+        case.workload.has_probes |= arguments.probes && case.strategy.is_some();
+    }
     let suite = Suite {
         environments: environments.collect::<Result<_, _>>().map_err(Failure::invalid_input)?,
         configs: arguments.policies.iter().map(|&policy| AdmissionConfig { policy, ..config.clone() }).collect(),

@@ -42,6 +42,8 @@ pub fn run(arguments: Arguments) -> CommandResult {
         ("PENDING_MSAT", "/source/pending_msat"),
         ("SETTLED", "/source/settled_count"),
         ("UPFRONT_FEE_MSAT", "/source/upfront_fee_msat"),
+        ("JAM_PAID_MSAT", "/alert/unsettled_fee_msat"),
+        ("DENIED_MSAT", "/alert/denied_fee_msat"),
         ("STARTED_AT_MS", "/alert/started_at_ms"),
         ("IN_ALIAS", "/source/peer_alias"),
     ];
