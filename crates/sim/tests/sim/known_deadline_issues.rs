@@ -1,4 +1,4 @@
-//! The open bugs of claim deadlines. Each test passes its control, and then fails with its id.
+//! Limits of claim deadlines. The test of an open bug passes its control, and then fails with its id.
 
 use sablewire_api::{HoldAction::Settle, InvoiceRequest, PaymentStatus};
 use sablewire_proto::{Msat, wire::PeerMessage};
@@ -29,7 +29,6 @@ fn held_payment_fails_no_other_payment_of_its_peer() {
 }
 
 #[test]
-#[should_panic(expected = "K349:")]
 fn false_queue_does_not_prolong_a_payment_through_a_silent_forwarder() {
     let measure_latency_ms = |reported_delay_ms| {
         let mut world = start_default_network(&[[A, B], [B, C], [B, D], [D, E], [B, 5], [5, 6], [6, E]]);
@@ -52,7 +51,7 @@ fn false_queue_does_not_prolong_a_payment_through_a_silent_forwarder() {
     };
     assert!(measure_latency_ms(0) <= 10_000);
     let latency_ms = measure_latency_ms(u16::MAX);
-    assert!(latency_ms <= 20_000, "K349: the payment took {latency_ms} ms");
+    assert!(latency_ms <= 20_000, "the payment took {latency_ms} ms");
 }
 
 #[test]
