@@ -7,11 +7,7 @@ mod session;
 mod splices;
 mod updates;
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    mem::take,
-    sync::Arc,
-};
+use std::{cell::Cell, collections::VecDeque, mem::take, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_proto::{
@@ -103,8 +99,17 @@ struct Staged {
     routing: Vec<AddRouting>,
     /// The amounts and upfront fees of `adds`.
     added_amount: Msat,
-    removals: BTreeMap<HtlcId, StagedRemoval>,
+    /// In ascending order of id.
+    removals: VecDeque<(HtlcId, StagedRemoval)>,
     failed_ids: Vec<HtlcId>,
+}
+
+/// What each add and each route search would otherwise compute from the HTLCs. Any change of the channel resets it.
+#[derive(Default)]
+struct CachedSums {
+    spendable_balance: Cell<Option<Msat>>,
+    /// What the staged removals return.
+    unpaid_amount: Cell<Option<Msat>>,
 }
 
 /// The last outgoing proof of a WAL record. The peer can have received it once that is durable.
@@ -149,6 +154,7 @@ pub(crate) struct Link {
     /// For the peer's next release.
     excess_failures: Vec<(HtlcId, FailurePacket)>,
     staged: Staged,
+    sums: CachedSums,
     /// When the last two updates with adds were signed, the older first.
     add_times: [NodeTime; 2],
     durable_proof: CommittedProof,
@@ -186,6 +192,7 @@ impl Link {
             close_wait: None,
             excess_failures: Vec::new(),
             staged: Staged::default(),
+            sums: CachedSums::default(),
             add_times: Default::default(),
             durable_proof: CommittedProof::default(),
             committed_proofs: VecDeque::new(),
@@ -261,7 +268,7 @@ impl Link {
             }
         }
         if self.info.record != record {
-            self.channel.splices = record.splices;
+            (self.channel.splices, self.sums) = (record.splices, CachedSums::default());
             self.info_mut().record = record;
         }
         if self.info.phase == LinkPhase::PaidOut && !self.is_closed() {
@@ -363,6 +370,7 @@ impl Link {
     }
 
     pub fn apply_event(&mut self, event: &LinkEvent) {
+        self.sums = CachedSums::default();
         let channel = &mut self.channel;
         match event {
             &LinkEvent::UpdateSent { ref update, acknowledged_sequence } => {
@@ -399,7 +407,7 @@ impl Link {
     }
 
     pub(super) fn set_info(&mut self, info: LinkInfo) {
-        self.channel.splices = info.record.splices;
+        (self.channel.splices, self.sums) = (info.record.splices, CachedSums::default());
         *self.info_mut() = info;
     }
 

@@ -207,6 +207,7 @@ impl Link {
         (self.session, self.liveness) = (Session::Inactive, Liveness::Idle);
         context.waits.cancel(Task::Ping(self.scid()));
         self.staged.removals.clear();
+        self.sums.unpaid_amount.set(None);
         self.staged.failed_ids.clear();
         self.excess_failures = Vec::new();
     }

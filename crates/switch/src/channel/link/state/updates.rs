@@ -1,6 +1,6 @@
 //! Turns a link's staged changes into proofs and releases, and applies those of the peer.
 
-use std::{mem::take, sync::Arc};
+use std::{cell::Cell, mem::take, sync::Arc};
 
 use sablewire_proto::{
     HtlcId, LockHash, MAX_PROOF_HTLC_COUNT, Msat,
@@ -17,20 +17,37 @@ use crate::{
 
 /// A link is quiet if it has signed at most one update with adds in this many settle delays.
 const QUIET_DELAY_COUNT: u64 = 4;
+/// A link frees a larger buffer of staged removals.
+const MAX_RETAINED_REMOVAL_COUNT: usize = 8;
+
+fn get_or_compute(cache: &Cell<Option<Msat>>, compute: impl Fn() -> Msat) -> Msat {
+    let amount = cache.get().unwrap_or_else(&compute);
+    debug_assert_eq!(amount, compute());
+    cache.set(Some(amount));
+    amount
+}
 
 impl Link {
     pub fn spendable_balance(&self) -> Msat {
-        self.channel
-            .spendable_balance()
-            .saturating_sub(self.staged.added_amount.saturating_add(self.compute_unspendable_amount()))
+        self.compute_balance_with(Msat::ZERO)
     }
 
     /// Returns the spendable balance once the staged removals have returned the amounts of unpaid HTLCs.
     pub fn compute_balance_after_removals(&self) -> Msat {
-        let unpaid = self.staged.removals.iter().filter(|(_, removal)| removal.kind.opening().is_none());
-        let htlcs = unpaid.filter_map(|(id, _)| self.channel.outgoing.proof.find_htlc(*id));
-        let balance = self.channel.spendable_balance() + htlcs.map(|htlc| htlc.amount).sum();
-        balance.saturating_sub(self.staged.added_amount.saturating_add(self.compute_unspendable_amount()))
+        let sum_amounts =
+            || self.staged.removals.iter().map(|(id, removal)| self.find_unpaid_amount(*id, removal)).sum();
+        self.compute_balance_with(get_or_compute(&self.sums.unpaid_amount, sum_amounts))
+    }
+
+    fn compute_balance_with(&self, returned_amount: Msat) -> Msat {
+        let balance = get_or_compute(&self.sums.spendable_balance, || self.channel.spendable_balance());
+        (balance + returned_amount)
+            .saturating_sub(self.staged.added_amount.saturating_add(self.compute_unspendable_amount()))
+    }
+
+    fn find_unpaid_amount(&self, id: HtlcId, removal: &StagedRemoval) -> Msat {
+        let htlc = if removal.kind.opening().is_none() { self.channel.outgoing.proof.find_htlc(id) } else { None };
+        htlc.map_or(Msat::ZERO, |htlc| htlc.amount)
     }
 
     pub fn sum_staged_fees(&self) -> Msat {
@@ -66,7 +83,19 @@ impl Link {
     }
 
     pub(in crate::channel::link) fn stage_removal(&mut self, id: HtlcId, removal: StagedRemoval) {
-        self.staged.removals.insert(id, removal);
+        let unpaid_amount = self.sums.unpaid_amount.take().map(|sum| sum + self.find_unpaid_amount(id, &removal));
+        let removals = &mut self.staged.removals;
+        let result = match removals.back() {
+            Some((last_id, _)) if id <= *last_id => removals.binary_search_by_key(&id, |(id, _)| *id),
+            _ => Err(removals.len()),
+        };
+        match result {
+            Ok(index) => removals[index].1 = removal,
+            Err(index) => {
+                removals.insert(index, (id, removal));
+                self.sums.unpaid_amount.set(unpaid_amount);
+            }
+        }
     }
 
     pub(in crate::channel::link) fn stage_release(&mut self, id: HtlcId) {
@@ -80,12 +109,15 @@ impl Link {
         // A payer can settle before its add is forwarded. The removal of a staged add belongs in the following update.
         let first_staged_id = self.channel.outgoing.proof.header.body.next_htlc_id;
         while statements.len() < MAX_UPDATE_STATEMENT_COUNT
-            && let Some(entry) = staged.removals.first_entry().filter(|entry| *entry.key() < first_staged_id)
+            && staged.removals.front().is_some_and(|(id, _)| *id < first_staged_id)
         {
-            let (id, StagedRemoval { kind, statement }) = entry.remove_entry();
+            let (id, StagedRemoval { kind, statement }) = staged.removals.pop_front().expect("it has a front");
             removals.push(Removal { id, kind });
             statements
                 .extend(statement.filter(|statement| !statements.iter().any(|other| Arc::ptr_eq(other, statement))));
+        }
+        if staged.removals.is_empty() && staged.removals.capacity() > MAX_RETAINED_REMOVAL_COUNT {
+            staged.removals = Default::default();
         }
         if removals.is_empty() && staged.adds.is_empty() {
             return None;
