@@ -56,6 +56,11 @@ impl Load {
 }
 
 impl InFlightTable {
+    /// Returns the loads without the attempts, which no search reads.
+    pub fn copy_loads(&self) -> Self {
+        Self { loads: self.loads.clone(), channel_counts: self.channel_counts.clone(), ..Self::default() }
+    }
+
     #[inline]
     pub fn find_load(&self, pair: Pair, get_scid: impl Fn() -> Scid) -> Option<&Load> {
         self.channel_counts.get(&pair).and_then(|_| self.loads.get(&(pair, get_scid())))

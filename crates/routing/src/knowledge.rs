@@ -74,6 +74,16 @@ fn list_substitutes(graph: &GraphOverlay, (pair, scid): Hop, amount: Msat) -> im
 }
 
 impl Knowledge {
+    pub fn copy_for_search(&self) -> Self {
+        Self {
+            penalties: self.penalties.clone(),
+            liquidity: self.liquidity.clone(),
+            in_flight: self.in_flight.copy_loads(),
+            latency: self.latency.clone(),
+            quotes: self.quotes.clone(),
+        }
+    }
+
     pub fn has_transient_costs(&self) -> bool {
         !self.penalties.is_empty() || !self.liquidity.is_empty() || self.latency.has_queues() || !self.quotes.is_empty()
     }

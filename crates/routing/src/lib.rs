@@ -23,6 +23,7 @@ mod route;
 mod router;
 mod scorer;
 mod search;
+mod search_ahead;
 
 pub use graph::{Graph, GraphOrigin};
 pub use knowledge::AttemptOutcome;
@@ -33,3 +34,4 @@ pub use prepayments::Prepayments;
 pub use query::{AttemptKind, ExpiryLimits, Limit, RouteQuery};
 pub use route::{HtlcTerms, RouteHop};
 pub use router::Router;
+pub use search_ahead::{PathSearch, ProposedPath};

@@ -22,6 +22,10 @@ impl ProbeBudget {
     pub fn count_attempt(&mut self, now: Timestamp) -> bool {
         let earned_count = now.ms_since(self.updated_at) as f32 / PROBE_INTERVAL_MS + 1.0 / ATTEMPTS_PER_PROBE;
         *self = Self { probe_count: (self.probe_count + earned_count).min(MAX_PROBE_COUNT), updated_at: now };
+        self.has_probe()
+    }
+
+    pub fn has_probe(&self) -> bool {
         self.probe_count >= 1.0
     }
 

@@ -80,6 +80,11 @@ impl Limit {
 }
 
 impl RouteQuery<'_> {
+    /// Returns whether other payments to `target` may share the path.
+    pub(crate) fn is_cacheable(&self) -> bool {
+        self.excluded_channels.is_empty() && self.kind != AttemptKind::Retry
+    }
+
     /// Returns the fees of `htlc` that count against `max_fee`.
     pub fn compute_fee(&self, htlc: HtlcTerms) -> Msat {
         (htlc.amount - self.amount).saturating_add(Msat(htlc.upfront_fee.0.saturating_mul(self.upfront_fee_count)))

@@ -16,31 +16,33 @@ use crate::{
     route::{HtlcTerms, Path, RouteHop, check_path, price_path},
     scorer::EdgeScorer,
     search::{CheapestPath, enforce_limits, find_cheapest_path},
+    search_ahead::SearchAhead,
 };
 
 pub struct Router {
     pub graph: GraphOverlay,
     pub(crate) knowledge: Knowledge,
-    cache: RouteCache,
-    probe_budget: ProbeBudget,
+    pub(crate) cache: RouteCache,
+    pub(crate) probe_budget: ProbeBudget,
+    pub(crate) search_ahead: SearchAhead,
 }
 
 impl Router {
     pub fn new(graph: Arc<Graph>) -> Self {
-        let (knowledge, cache, probe_budget) = Default::default();
-        Self { graph: GraphOverlay::new(graph), knowledge, cache, probe_budget }
+        let (knowledge, cache, probe_budget, search_ahead) = Default::default();
+        Self { graph: GraphOverlay::new(graph), knowledge, cache, probe_budget, search_ahead }
     }
 
     /// Returns a router with the same graph and knowledge, for a search on another thread. It shares the graph's bulk.
     pub fn copy_without_cache(&self) -> Self {
-        let (cache, probe_budget) = Default::default();
-        Self { graph: self.graph.clone(), knowledge: self.knowledge.clone(), cache, probe_budget }
+        let (cache, probe_budget, search_ahead) = Default::default();
+        Self { graph: self.graph.clone(), knowledge: self.knowledge.clone(), cache, probe_budget, search_ahead }
     }
 
     /// Continues with `graph`, and keeps what attempts have shown about the nodes that it has.
     pub fn replace_graph(&mut self, graph: GraphOverlay) {
         self.knowledge = take(&mut self.knowledge).remap_nodes(&self.graph, &graph);
-        (self.graph, self.cache) = (graph, RouteCache::default());
+        (self.graph, self.cache, self.search_ahead) = (graph, RouteCache::default(), SearchAhead::default());
     }
 
     /// Changes the graph. A channel with a new capacity has been spliced, so its learned bounds no longer hold.
@@ -59,13 +61,14 @@ impl Router {
 
     /// Returns a route of low cost that meets every limit of `query` and repeats no node.
     pub fn find_route(&mut self, query: &RouteQuery) -> Result<Vec<RouteHop>, Limit> {
-        let Self { graph, knowledge, cache, probe_budget } = self;
+        let Self { graph, knowledge, cache, probe_budget, search_ahead } = self;
         knowledge.remove_expired(query.now);
         cache.remove_expired(query.now, graph.revision);
         let scorer = EdgeScorer::new(graph, knowledge, query)?;
-        let is_cacheable = query.excluded_channels.is_empty() && query.kind != AttemptKind::Retry;
+        let is_cacheable = query.is_cacheable();
         let may_probe = query.kind == AttemptKind::First && probe_budget.count_attempt(query.now);
-        let cached_path = if is_cacheable { cache.find_path(&scorer) } else { None };
+        let proposed_path = search_ahead.take_path(&scorer).filter(|_| is_cacheable);
+        let cached_path = if is_cacheable && proposed_path.is_none() { cache.find_path(&scorer) } else { None };
         if let Some(route) = cached_path.and_then(|path| check_path(graph, query, &path).ok()) {
             return Ok(route);
         }
@@ -76,15 +79,14 @@ impl Router {
             }
             enforce_limits(&scorer, Some(path))
         };
+        if proposed_path.is_some() {
+            return find_route(proposed_path);
+        }
         if !may_probe || knowledge.liquidity.is_empty() {
             return find_route(find_cheapest_path(&scorer));
         }
-        let is_probe = |CheapestPath { nodes, path, .. }: &CheapestPath| {
-            let mut hops = nodes.iter().zip(path).map(|(payer, (edge, payee))| ((*payer, *payee), Scid(edge.scid)));
-            hops.any(|hop| knowledge.liquidity.has_stale_failure(query.now, hop))
-        };
         match find_cheapest_path(&scorer.ignore_stale_failures()) {
-            Some(probe) if is_probe(&probe) => {
+            Some(probe) if probe.is_probe(knowledge, query.now) => {
                 let route = find_route(find_cheapest_path(&scorer))?;
                 let Ok(probe) = check_path(graph, query, &probe.path) else { return Ok(route) };
                 let saving = route[0].htlc.amount.saturating_sub(probe[0].htlc.amount);

@@ -1,9 +1,12 @@
 //! The search for one route under all limits of a query.
 
+use sablewire_proto::{Scid, Timestamp};
+
 use crate::{
     cost::CostTerms,
     exact_search::find_exact_path,
     fast_search::find_fast_path,
+    knowledge::Knowledge,
     query::Limit,
     route::{Path, RouteHop, check_path},
     scorer::EdgeScorer,
@@ -17,6 +20,15 @@ pub(crate) struct CheapestPath<'a> {
     pub nodes: Vec<u32>,
     pub path: Path<'a>,
     pub cost: CostTerms,
+}
+
+impl CheapestPath<'_> {
+    /// Returns whether a channel of the path has lacked the balance, and is due for a probe.
+    pub fn is_probe(&self, knowledge: &Knowledge, now: Timestamp) -> bool {
+        let mut hops =
+            self.nodes.iter().zip(&self.path).map(|(payer, (edge, payee))| ((*payer, *payee), Scid(edge.scid)));
+        hops.any(|hop| knowledge.liquidity.has_stale_failure(now, hop))
+    }
 }
 
 pub(crate) fn find_cheapest_path<'a>(scorer: &EdgeScorer<'a>) -> Option<CheapestPath<'a>> {

@@ -1,4 +1,4 @@
-//! Builds a busy sender's onions on blocking threads, which start on demand and exit when idle.
+//! Searches a busy sender's routes and builds its onions on blocking threads, which start on demand and exit when idle.
 
 use sablewire_proto::Timestamp;
 use sablewire_switch::{OnionJobOutcome, Switch};

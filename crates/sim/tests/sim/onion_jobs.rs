@@ -43,3 +43,18 @@ fn payment_plans_again_after_a_lost_or_outdated_job() {
         assert_eq!(get_totals(&world, A).outgoing_add_count, 1, "{action:?}");
     }
 }
+
+#[test]
+fn payment_without_a_route_outlasts_the_loss_of_its_search() {
+    for fault in [None, Some(Kill), Some(Pause)] {
+        let mut world = start_line_with_jobs();
+        let invoice = create_invoice(&mut world, C, build_request(Settle, 0));
+        pay_with_retries(&mut world, A, &invoice).unwrap();
+        assert_eq!(get_totals(&world, A).outgoing_add_count, 0, "{fault:?}");
+        fault.into_iter().for_each(|action| world.inject_fault(A, action, 1000));
+        world.run_for(1000);
+        wait_for_status(&mut world, A, invoice.payment_hash, PaymentStatus::Settled);
+        assert_promises(&mut world);
+        assert_eq!(get_totals(&world, A).outgoing_add_count, 1, "{fault:?}");
+    }
+}

@@ -12,7 +12,7 @@ use crate::{
     Switch,
     policy::Load,
     runtime::{Deadline, NodeTime, Task},
-    sending::{PlannedAttempt, validate_request},
+    sending::{PlannedAttempt, onion_jobs::OnionWork, validate_request},
 };
 
 /// How often a payment from before the start, or one in a drain, checks whether it can continue.
@@ -57,7 +57,11 @@ impl Switch {
     /// Starts the next attempt of the payment `index`, if it has none.
     pub(crate) fn advance_payment(&mut self, index: u64) {
         if !self.deferred_attempts.contains(index) && self.check_payment_readiness(index) {
-            self.start_next_attempt(index, self.deferred_attempts.has_room());
+            if !self.deferred_attempts.has_room() {
+                self.start_next_attempt(index, OnionWork::Immediate);
+            } else if !self.defer_search(index) {
+                self.start_next_attempt(index, OnionWork::Deferred);
+            }
         }
     }
 
@@ -95,8 +99,7 @@ impl Switch {
         false
     }
 
-    /// With `may_defer`, the onion is left to a job, unless the payment is the leg of a swap.
-    pub(super) fn start_next_attempt(&mut self, index: u64, may_defer: bool) {
+    pub(super) fn start_next_attempt(&mut self, index: u64, onion_work: OnionWork) {
         let Self { context, state, router, .. } = self;
         if state.recovery.unwitnessed_scids().is_empty() {
             state.payments.confirm_reservation(index);
@@ -105,7 +108,12 @@ impl Switch {
         let Some(plan) = state.payments.plan_attempt(context, lost_period, index, &state.links, router) else {
             return self.send_parts(index);
         };
-        if may_defer && state.payments.awaits_attempt(index, LockKind::Attempt) {
+        if let OnionWork::AfterRefusal { hops, refusal: (scid, error) } = &onion_work
+            && *hops == plan.list_hops()
+        {
+            return self.refuse_attempt(index, *scid, error);
+        }
+        if matches!(onion_work, OnionWork::Deferred) && state.payments.awaits_attempt(index, LockKind::Attempt) {
             router.start_attempt(Timestamp(context.now().0), index, context.node_id, &plan.list_hops(), plan.amount());
             return self.deferred_attempts.push(index, context.now(), plan);
         }

@@ -5,7 +5,9 @@ use sablewire_proto::{
     lock::LockKind,
     onion::{HopPayload, MAX_HOP_COUNT},
 };
-use sablewire_routing::{AttemptKind, ExpiryLimits, HtlcTerms, Limit, Prepayments, RouteHop, RouteQuery, Router};
+use sablewire_routing::{
+    AttemptKind, ExpiryLimits, HtlcTerms, Limit, PathSearch, Prepayments, RouteHop, RouteQuery, Router,
+};
 
 use super::record::{ActivePayment, ExpiryTerms};
 use crate::{channel::LinkTable, forwarding::MIN_EXPIRY_TICKS, runtime::Context};
@@ -179,6 +181,24 @@ impl<'a> RoutePlanner<'a> {
         let HtlcTerms { amount, upfront_fee, .. } = hops[0].htlc;
         let (expiry, prepayments) = (compute_expiry(&hops[0]), Prepayments::default());
         PricedRoute { expiry, hops, payloads, amount, upfront_fee, attempt_secret, prepayments, unpaid_scid: None }
+    }
+}
+
+impl super::OutboundPayments {
+    /// Returns the search with which the first attempt of the payment `index` would begin, unless its path is known.
+    pub fn prepare_search(
+        &self,
+        context: &Context,
+        links: &LinkTable,
+        router: &mut Router,
+        index: u64,
+    ) -> Option<PathSearch> {
+        let payment = self.get_active(index).filter(|active| active.terms.route.is_none())?;
+        if !self.awaits_attempt(index, LockKind::Attempt) {
+            return None;
+        }
+        let planner = RoutePlanner::new(context, links, payment, AttemptSecret([0; _]));
+        planner.run_query(payment.terms.fee_limit, |query| router.prepare_search(query))
     }
 }
 
