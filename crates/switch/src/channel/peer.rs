@@ -252,8 +252,11 @@ impl Switch {
                 self.delete_incoming(key)
             }
         }
-        let mut tags = update.tags.into_iter();
-        for ((add, routing), onion) in update.delta.adds.into_iter().zip(update.routing).zip(onions) {
+        let (mut tags, mut routings) = (update.tags.into_iter(), update.routing.into_iter());
+        for (add, onion) in update.delta.adds.into_iter().zip(onions) {
+            let Some(routing) = routings.next() else { break };
+            // A worker has written the packets, which this cycle's record copies.
+            routings.as_slice().get(1).into_iter().for_each(|later| sablewire_memory::prefetch_value(&*later.onion.0));
             self.accept_add(scid, add, routing, onion, tags.next().unwrap_or(CircuitTag::EMPTY));
         }
         if !self.state.links.get(scid).is_open() {

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use sablewire_memory::prefetch_value;
 use sablewire_proto::HtlcId;
 
 use super::Extent;
@@ -59,6 +60,8 @@ impl<T> HtlcTable<T> {
     /// Returns the record, and how much of it has changed since the last WAL record.
     pub fn get_mut(&mut self, id: HtlcId) -> Option<(&mut T, &mut Option<Extent>)> {
         let index = self.find_index(id).ok()?;
+        // A batch changes the following records next.
+        self.slots.get(index + 2).into_iter().for_each(prefetch_value);
         let Slot { record, unsaved_extent, .. } = &mut self.slots[index];
         Some((record.as_mut()?, unsaved_extent))
     }
