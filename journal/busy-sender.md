@@ -46,3 +46,22 @@ One run each, on 8 cores of an otherwise idle 32-core machine, for 5 s. **The se
 That machine [lacks AVX-512 IFMA](lean-path.md#the-result), judging by its unit costs. On one that has it, beside other work, the third row's first command gave 10,632, and an earlier commit gave 17,219 for the last row. A hop took about half
 the CPU time there. The sender's failures were all `channel_congested`: two channels have 966 slots, which at 15,000 payments
 a second allow 64 ms for five hops and the settle. A receiver still gets no workers by its load.
+
+## The second round
+
+A receiver now gets [workers by its load](workers-by-load.md). Profiles of the sender showed five further causes. Their fixes were timed only together.
+
+| cause | evidence | change |
+| --- | --- | --- |
+| The host daemon paused each of the ten wake-ups of a payment for up to 20 ms | p50 351 ms, with half of the payments refused for their slots | A node with 16 KiB of input wakes at once, and a daemon thread with under 32 nodes cycles four times as often |
+| A job's result waited behind the API calls, so the limit of 512 was reached | The driver spent about 45 of its 165 µs for each payment on onions | The result is an input, which precedes the calls |
+| A refused plan built a second onion on the driver, to be refused again | The same | A new plan with the same hops takes the first refusal |
+| Each plan summed every own channel's HTLCs, and searched the proof for each staged removal | 16 µs | A link caches both sums |
+| With many receivers the route cache misses | In the global scenario, a sender's driver took 180 µs for each payment, while seven workers idled | A job searches first |
+
+The search was at first left on the driver because it must see the attempts in flight. A job now searches a copy of the router that is at most 10 ms old. The router rates
+that path again with all that it has learned since, and searches itself if the cost has risen by more than half a hop. Retries, probes and parts stay on the driver.
+**This has not been timed on a large graph.** The campaign's seeds with jobs exercise it.
+
+Without IFMA the goal is out of reach on 8 cores. A payment's ten ladders and five public keys take 260 µs there, which at 15,000 a second is 3.9 cores. That leaves 55 µs for everything
+else in each hop, including the sender, the receiver and the load generator.

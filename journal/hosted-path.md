@@ -25,7 +25,11 @@ a stream's nonces and credit on one thread. The messages of one cycle to one pee
 | TCP and its own log | 61,903, 64,575, 59,408 | 3.9 to 4.0 |
 
 The hosted hub now waits for something other than its cores. The likely cause, not tested: one ring of input, about 900 adds, gives over 3 MiB of records and messages,
-but the ring to the daemon holds 1 MiB. The driver then waits for several cycles of the daemon, and the workers idle. Try a larger ring in that direction alone.
+but the ring to the daemon holds 1 MiB. The driver then waits for several cycles of the daemon, and the workers idle. 
+
+That ring now has 8 MiB. With the first group of [changes to the serial path](serial-path.md), three alternating runs on an idle Zen 3 rose from 28,082, 26,443 and 28,334 to
+49,594, 49,301 and 53,013. A profile then showed the driver saturated at 21 µs for each forward, 5 of them in ladders. With one batch ahead, the workers presumably idled whenever a ring held
+only fulfills, and the driver helped with the next. Up to four batches now wait, and the driver verifies only when it has nothing else to do.
 
 ## The daemon
 
