@@ -9,7 +9,7 @@ use anyhow::anyhow;
 use foldhash::HashMap;
 use sablewire_host::{DeliveryKind, HostAddress, HostedStream, read_clock_ms};
 use sablewire_proto::{NodeId, wire::PeerMessage};
-use sablewire_switch::{MessageCodec, Output};
+use sablewire_switch::{MessageCodec, OnionSecrets, Output};
 use tokio::time::Instant;
 
 use super::{
@@ -85,19 +85,32 @@ impl BatchItem for Arrival {
         }
     }
 
-    fn process(self, codec: &MessageCodec) -> Input {
+    fn process_items(arrivals: &mut Vec<Self>, codec: &MessageCodec, inputs: &mut Vec<Input>) {
+        let mut secrets = codec.compute_onion_secrets(arrivals.iter().filter_map(Self::get_message));
+        inputs.extend(arrivals.drain(..).map(|arrival| arrival.verify(codec, &mut secrets)));
+    }
+}
+
+impl Arrival {
+    fn get_message(&self) -> Option<&PeerMessage> {
+        if let Self::Message { message, .. } = self { Some(message) } else { None }
+    }
+
+    fn verify(self, codec: &MessageCodec, secrets: &mut OnionSecrets) -> Input {
         match self {
-            Self::Message { peer, connection_id, queued_at, message } => match codec.verify(peer, message) {
-                Ok(message) => Input::PeerMessages {
-                    peer,
-                    connection_id,
-                    messages: vec![message],
-                    queued_at,
-                    socket_wait: Duration::ZERO,
-                    _permits: None,
-                },
-                Err(error) => Input::PeerDisconnected { peer, connection_id, error: error.into() },
-            },
+            Self::Message { peer, connection_id, queued_at, message } => {
+                match codec.verify_with_secrets(peer, message, secrets) {
+                    Ok(message) => Input::PeerMessages {
+                        peer,
+                        connection_id,
+                        messages: vec![message],
+                        queued_at,
+                        socket_wait: Duration::ZERO,
+                        _permits: None,
+                    },
+                    Err(error) => Input::PeerDisconnected { peer, connection_id, error: error.into() },
+                }
+            }
             Self::Notice(input) => input,
         }
     }
@@ -110,9 +123,9 @@ impl BatchItem for OutgoingMessage {
         matches!(self.message, PeerMessage::Update(_) | PeerMessage::Release { .. }).into()
     }
 
-    fn process(mut self, codec: &MessageCodec) -> Self {
-        codec.sign(&mut self.message);
-        self
+    fn process_items(messages: &mut Vec<Self>, codec: &MessageCodec, signed_messages: &mut Vec<Self>) {
+        messages.iter_mut().for_each(|outgoing| codec.sign(&mut outgoing.message));
+        signed_messages.append(messages);
     }
 }
 
@@ -176,7 +189,7 @@ impl Driver {
         let has_earlier_batch = !shared_arrivals.is_empty();
         let new_batch = SharedBatch::start(&self.network, arrivals, shared_arrivals);
         shared_arrivals.extend(new_batch);
-        inputs.extend(arrivals.drain(..).map(|arrival| arrival.process(&self.network.codec)));
+        Arrival::process_items(arrivals, &self.network.codec, inputs);
         // The driver verifies only when it has nothing else to do, and one chunk at a time.
         while let Some(batch) = shared_arrivals.front().filter(|_| has_earlier_batch)
             && inputs.len() < MAX_INPUT_COUNT

@@ -20,12 +20,13 @@ const CHUNK_OPERATION_COUNT: usize = 8;
 /// A worker is woken for each this many, so that wake-ups cost a few percent of the work at most.
 const OPERATIONS_PER_WORKER: usize = 32;
 
-pub trait BatchItem: Send + 'static {
+pub trait BatchItem: Sized + Send + 'static {
     type Output: Send;
 
-    /// Returns the number of public-key operations that [`Self::process`] needs.
+    /// Returns the number of public-key operations that [`Self::process_items`] needs for this item.
     fn count_operations(&self) -> usize;
-    fn process(self, codec: &MessageCodec) -> Self::Output;
+    /// Empties `items`, and appends one output for each.
+    fn process_items(items: &mut Vec<Self>, codec: &MessageCodec, outputs: &mut Vec<Self::Output>);
 }
 
 struct Chunk<T: BatchItem> {
@@ -97,7 +98,7 @@ impl<T: BatchItem> SharedBatch<T> {
 
 impl<T: BatchItem> Chunk<T> {
     fn process_items(&mut self, codec: &MessageCodec) -> &mut Vec<T::Output> {
-        self.outputs.extend(self.items.drain(..).map(|item| item.process(codec)));
+        T::process_items(&mut self.items, codec, &mut self.outputs);
         &mut self.outputs
     }
 }

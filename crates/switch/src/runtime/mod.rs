@@ -16,7 +16,7 @@ pub(crate) use buffers::clear_buffer;
 pub use clock::Time;
 pub(crate) use clock::{Clock, NodeTime};
 pub(crate) use codec::MessageDigest;
-pub use codec::{MessageCodec, VerifiedMessage, VerifyError};
+pub use codec::{MessageCodec, OnionSecrets, VerifiedMessage, VerifyError};
 pub use commit::{Commit, Snapshot};
 pub(crate) use context::Context;
 pub use entropy::Entropy;
