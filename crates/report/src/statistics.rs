@@ -35,6 +35,8 @@ pub struct GroupStatistics {
     pub settled_count: u64,
     pub success_rate: Option<f64>,
     pub first_attempt_success_rate: Option<f64>,
+    /// As `success_rate`, with each row weighted by its amount.
+    pub value_success_rate: Option<f64>,
     pub latency: Option<Latency>,
     pub settled_per_second: f64,
     /// Of the settled payments.
@@ -51,6 +53,9 @@ pub(crate) struct GroupCounter {
     sums: GroupStatistics,
     first_attempt_count: u64,
     hop_count: u64,
+    /// Of the rows with outcome `settle`.
+    requested_msat: u64,
+    settled_msat: u64,
     latencies_ms: Histogram,
 }
 
@@ -102,9 +107,11 @@ impl GroupCounter {
             return;
         }
         sums.settle_row_count += 1;
+        self.requested_msat = self.requested_msat.saturating_add(row.payment.amount_msat.0);
         compute_net_latency_ms(row).into_iter().for_each(|latency_ms| self.latencies_ms.add_value(latency_ms));
         if result.is_settled() {
             sums.settled_count += 1;
+            self.settled_msat = self.settled_msat.saturating_add(row.payment.amount_msat.0);
             self.first_attempt_count += u64::from(result.attempt_count == 1);
             self.hop_count += u64::from(result.hop_count);
         }
@@ -115,6 +122,7 @@ impl GroupCounter {
         GroupStatistics {
             success_rate: compute_ratio(settled_count, settle_row_count),
             first_attempt_success_rate: compute_ratio(self.first_attempt_count, settle_row_count),
+            value_success_rate: compute_ratio(self.settled_msat, self.requested_msat),
             latency: Latency::from_histogram(&self.latencies_ms),
             settled_per_second: compute_ratio(settled_count * 1000, duration_ms).unwrap_or(0.0),
             mean_hop_count: compute_ratio(self.hop_count, settled_count),

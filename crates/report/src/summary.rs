@@ -163,7 +163,8 @@ impl Report {
 
     /// Returns a header and one row for each phase and group that has payments.
     pub(crate) fn build_class_table(&self) -> Table {
-        let header = ["Phase", "Class", "Rows", "Success", "First attempt", "p50 ms", "p99 ms", "Settled/s", "Hops"];
+        let header =
+            ["Phase", "Class", "Rows", "Success", "First attempt", "p50 ms", "p99 ms", "Settled/s", "Hops", "Value"];
         let mut table = Vec::new();
         for (name, period) in self.list_periods() {
             for (group, statistics) in period.classes.iter().filter(|(_, statistics)| statistics.row_count > 0) {
@@ -177,6 +178,7 @@ impl Report {
                     format_optional(statistics.latency, |latency| format_integer(latency.p99_ms)),
                     format_rate(statistics.settled_per_second),
                     format_optional(statistics.mean_hop_count, |hop_count| format!("{hop_count:.1}")),
+                    format_percentage(statistics.value_success_rate),
                 ]);
             }
         }

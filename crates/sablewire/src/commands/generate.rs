@@ -117,7 +117,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
     let mut parameters = arguments.preset.build_parameters(node_count, arguments.seed);
     parameters.topology = topology;
     parameters.target_node = arguments.target_node;
-    parameters.is_unpadded = arguments.unpadded;
+    parameters.is_unpadded |= arguments.unpadded;
     macro_rules! apply_overrides {
         ($($option:ident => $parameter:ident,)*) => {
             $(parameters.$parameter = arguments.$option.unwrap_or(parameters.$parameter);)*

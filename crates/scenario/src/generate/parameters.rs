@@ -18,6 +18,7 @@ pub enum Preset {
     SlowJam,
     Peacetime,
     MassExpiry,
+    Liquidity,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -69,8 +70,16 @@ pub struct Parameters {
 }
 
 impl Preset {
-    pub const ALL: [Self; 7] =
-        [Self::Mission, Self::Global, Self::Demo, Self::QuickJam, Self::SlowJam, Self::Peacetime, Self::MassExpiry];
+    pub const ALL: [Self; 8] = [
+        Self::Mission,
+        Self::Global,
+        Self::Demo,
+        Self::QuickJam,
+        Self::SlowJam,
+        Self::Peacetime,
+        Self::MassExpiry,
+        Self::Liquidity,
+    ];
 
     pub fn name(self) -> &'static str {
         match self {
@@ -81,6 +90,7 @@ impl Preset {
             Self::SlowJam => "slow-jam",
             Self::Peacetime => "peacetime",
             Self::MassExpiry => "mass-expiry",
+            Self::Liquidity => "liquidity",
         }
     }
 
@@ -89,6 +99,7 @@ impl Preset {
             Self::Mission => 5000,
             Self::Global => 20_000,
             Self::MassExpiry => 100,
+            Self::Liquidity => 200,
             Self::Demo | Self::QuickJam | Self::SlowJam | Self::Peacetime => 50,
         }
     }
@@ -153,6 +164,9 @@ impl Preset {
             Self::QuickJam => Parameters { quick_jam_rate: 400.0, slow_jam_count: 0, ..short },
             Self::SlowJam => Parameters { quick_jam_rate: 0.0, slow_jam_count: 600, recovery_ms: 0, ..short },
             Self::Peacetime => Parameters { baseline_ms: 20_000, attack_ms: 0, recovery_ms: 0, ..short },
+            Self::Liquidity => {
+                Parameters { is_unpadded: true, baseline_ms: 176_000, attack_ms: 0, recovery_ms: 0, ..short }
+            }
             Self::MassExpiry => Parameters { target_count: 0, mass_expiry_count: 10_000, attack_ms: 58_000, ..short },
         }
     }
