@@ -33,11 +33,13 @@ def count_adds(checkpoint: Checkpoint, intent: JsonObject, hops: list[Hop]) -> l
 
 
 def check_capacity(record: Record) -> Iterator[str]:
+    bypass_capacities_msat = {entry["scid"]: entry["capacity_msat"] for entry in record.entries["bypass_channel"]}
     for sample in record.channel_samples:
         for channel in sample["response"]:
             amounts = [channel[name] for name in ("local_balance_msat", "remote_balance_msat", "in_flight_msat")]
             # `check_balances` compares the capacity of a spliced channel at each checkpoint.
-            capacity_msat = channel["capacity_msat"] if record.entries["splice"] else CAPACITY_MSAT
+            opened_msat = bypass_capacities_msat.get(channel["scid"], CAPACITY_MSAT)
+            capacity_msat = channel["capacity_msat"] if record.entries["splice"] else opened_msat
             if sum(amounts) != capacity_msat or min(amounts) < 0 or channel["capacity_msat"] != capacity_msat:
                 yield f"{sample['node']} at {sample['time']:.3f} s: {amounts} do not sum to the capacity: {channel}"
 

@@ -22,6 +22,7 @@ from ownership_checks import (
     check_true_results,
     count_ownership_events,
 )
+from part_checks import check_part_results, check_part_sums, check_part_totals, count_part_events
 from record import Record
 from restore_checks import check_restores
 from splice_checks import check_splice_results, count_splice_events
@@ -87,12 +88,19 @@ SPLICE_CHECKS: dict[str, Check] = {
     **{name: FAULT_CHECKS[name] for name in ("capacity", "balances", "atomicity", "force_close", "payouts")},
     "splice_results": check_splice_results,
 }
+PART_CHECKS: dict[str, Check] = {
+    "capacity": check_capacity,
+    "part_results": check_part_results,
+    "part_sums": check_part_sums,
+    "part_totals": check_part_totals,
+}
 SUITES = {
     "faults": CheckSuite(FAULT_CHECKS, count_events),
     "outages": CheckSuite(OUTAGE_CHECKS, count_outage_events),
     "ownership": CheckSuite(OWNERSHIP_CHECKS, count_ownership_events),
     "availability": CheckSuite(AVAILABILITY_CHECKS, count_availability_events),
     "standby": CheckSuite(STANDBY_CHECKS, count_standby_events),
+    "parts": CheckSuite(PART_CHECKS, count_part_events),
     "splices": CheckSuite(SPLICE_CHECKS, count_splice_events),
 }
 

@@ -9,6 +9,7 @@ from availability_phases import AVAILABILITY_PHASES, LONG_DISPUTE_WINDOW_TICKS, 
 from check import SUITES
 from outage_phases import SHORT_DISPUTE_WINDOW_TICKS, run_outage_phases
 from ownership_phases import MAX_STALL_TICKS, OWNERSHIP_PHASES, run_ownership_phases
+from part_phases import MAX_HTLC_MSAT, run_part_phases
 from phases import run_phases
 from record import Record
 from runner import parse_binary, parse_output_directory, record_run
@@ -43,6 +44,7 @@ SCENARIOS = {
         selectable_phases=tuple(STANDBY_PHASES),
         node_settings={"standby.failure_timeout_ms": FAILURE_TIMEOUT_MS},
     ),
+    "parts": Scenario(run_part_phases, node_settings={"switch.default_policy.max_htlc_msat": MAX_HTLC_MSAT}),
     "splices": Scenario(run_splice_phases, node_settings={"standby.failure_timeout_ms": FAILURE_TIMEOUT_MS}),
 }
 

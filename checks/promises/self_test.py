@@ -328,6 +328,24 @@ def generate_splice_mutations(record: Record) -> Iterator[Mutation]:
     yield Mutation("coverage", "deposits", record.entries["splice"], "change_msat", -1)
 
 
+def generate_part_mutations(record: Record) -> Iterator[Mutation]:
+    entries = [entry for entry in record.entries["large_payment"] if entry["sender"] == "alice"]
+    settled, failed = (
+        next(entry for entry in entries if entry["payment"]["status"] == status) for status in ("settled", "failed")
+    )
+    totals = next(state["totals"] for state in record.entries["final_state"] if state["node"] == "carol")
+    channel = next(sample["response"][0] for sample in record.channel_samples if sample["response"])
+    yield build_increment("capacity", "do not sum", channel, "capacity_msat")
+    yield Mutation("part_results", "its invoice is settled", [settled["payment"]], "status", "failed")
+    yield Mutation("part_results", "is settled, and", [failed["payment"]], "status", "settled")
+    yield build_increment("part_sums", "do not sum", settled["payment"]["routes"][0], "amount_msat")
+    yield Mutation("part_sums", "exceeds max_parts", [settled], "max_parts", 1)
+    yield build_increment("part_totals", "received_msat of carol", totals, "received_msat")
+    yield build_increment("part_totals", "surplus", totals, "surplus_msat")
+    payments = [entry["payment"] for entry in record.entries["large_payment"]]
+    yield Mutation("coverage", "after a failed attempt", payments, "attempt_count", 1)
+
+
 def is_mutation_detected(record: Record, mutation: Mutation, known_violations: set[str]) -> bool:
     for target in mutation.targets:
         patch.dict(target, {mutation.field_name: mutation.value}).start()
@@ -352,6 +370,7 @@ def main() -> int:
         "ownership": generate_ownership_mutations,
         "availability": generate_availability_mutations,
         "standby": generate_standby_mutations,
+        "parts": generate_part_mutations,
         "splices": generate_splice_mutations,
     }[record.scenario]
     mutations = list(generate_mutations(record))
