@@ -1,0 +1,59 @@
+# Payments in parts, and parallel channels
+
+## Problem
+
+On [unpadded channels](../docs/scenarios.md#unpadded-channels), one route at a time delivered 99.93% of the payments but 47% of the value. A sender with eight empty
+parallel channels on its route spent its attempts on them. [The protocol](../docs/protocol.md#payments-in-parts) has the rules, and
+[the planner's entry](multi-part-planner.md) how a split is chosen.
+
+## Parallel channels
+
+| Question | Decision |
+| --- | --- |
+| Whose policy a substitute channel applies | Its own. With the policy of the channel that the onion names, one cheap channel would set the price of all |
+| How many substitutes a forwarder tries | Three, so that a refusal costs a bounded amount of work |
+| A retransmitted add after a restore | It waits for every channel to the next peer. If it waited only for the named one, the lost period's successor on another channel would be duplicated. The model has that counterexample |
+
+## Atomicity
+
+| Option | Verdict |
+| --- | --- |
+| A lock for each part, as in Lightning's basic multi-part payments | Rejected. A registration or an expiry then decides each part separately, and the model pays one of two |
+| One lock, which the receiver always registers | Atomic, but each split payment would cost a ledger transaction and wait for a block |
+| One lock, and the sender pays when every part is fulfilled or the lock is registered | Chosen. It needs the ledger only if a fulfill is missing near the claim deadline |
+
+The parts need one claim deadline, because their hops expire at different ticks and a registration must be in time for all or for none. The first version
+therefore did not split where one route would have had no deadline. On the generated scenarios that was everywhere: the claim window was 12 s and the expiry 6 s. The parts
+now take the expiry of their last hop there.
+
+## The receiver
+
+An incomplete set is not stored, so a sender that never completes one causes no write of an invoice. It holds slots for at most 1.5 s, and all sets together at most a
+quarter of a channel's. A new part displaces the oldest set instead of being refused, because a refusal would let a few held sets block every honest one.
+
+The limit on a peer's unpaid amount counts only parts whose opening is revealed. Counting held parts would let a large set block itself.
+
+## What the model found
+
+- An invoice whose sender lost its disk between two settles is paid in part. It stays `accepted`, and is neither `settled` nor open to a second payer.
+- The counterexample for releasing a doubtful part early was hidden by the model's claims of other nodes, which the configurations with parts now omit.
+
+## Results
+
+Simulated, with `sablewire generate liquidity`: 200 nodes, 180 s and 140,645 payments.
+
+| | Payments | Value | Attempts | Fees, ppm |
+| --- | --- | --- | --- | --- |
+| One route | 99.93% | 47.35% | 1.103 | 339 |
+| Parts and parallel channels | 100.00% | 97.89% | 1.069 | 452 |
+
+Five payments fail. Most of their value is refused with `prepayment_required`, and the rest finds no route.
+
+## Open
+
+- The planner runs on the driver thread. A split took 7 ms on 50,000 nodes, and 55 ms with a fee limit that nothing meets.
+- A payment that needs parts fails while its receiver does not reach the ledger, instead of waiting.
+- An invoice cannot refuse parts, and has no hints about the receiver's inbound balance.
+- A sender that loses its disk between two settles does not pay the remaining parts. [The limits](../docs/protocol.md#limits) state it.
+- The model has two parts and no replacement of a part. The campaign has both.
+- When both ends of a channel lose their disks, the campaign's checker excuses a partly paid set. Two of 30,000 seeds needed that, and were not traced.
