@@ -29,3 +29,9 @@ slot. They now share `ConnectionTable`. The alternatives were rejected by reason
 | A fixed share for authenticated clients | Every client starts unauthenticated, so the other share is the target |
 | Evict the oldest unprotected connection at once | When a hub restarts, its peers' handshakes evict each other |
 | Evict it once it is 1 s old | Chosen. The node's handshake limit rose from 128 to 512, so that a full backlog of 4,096 drains in 8 s, within the 10 s handshake timeout |
+
+## A port that could not be bound again
+
+`ports_of_both_connection_ends_can_be_rebound` failed in 5 of 2,400 runs beside other networks. Each time the random loopback source was 127.0.0.1, and `ss` showed
+another program's socket in `TIME-WAIT` on the same port, to another address. The kernel shares a port among connections with different destinations, and one socket
+without `SO_REUSEADDR` then blocks a `bind`. Only this project's dials, which all set it, use the other loopback addresses. The source is now one of those, and the test is unchanged.

@@ -119,6 +119,7 @@ async fn connect_socket(socket: TcpSocket, address: SocketAddr) -> io::Result<Tc
 
 /// All connections from 127.0.0.1 to one server would share one range of ports. Once half of it is in use, each `connect`
 /// searches that half, and takes 30 times as long. See journal/relays.md.
+/// The source is never 127.0.0.1, where a socket of another program can share the port without `SO_REUSEADDR`.
 #[allow(unsafe_code)]
 fn bind_random_loopback_source(socket: &TcpSocket) -> io::Result<()> {
     let is_enabled: libc::c_int = 1;
@@ -128,7 +129,7 @@ fn bind_random_loopback_source(socket: &TcpSocket) -> io::Result<()> {
     {
         return Err(io::Error::last_os_error());
     }
-    socket.bind(([127, 0, 0, rand::random_range(1..=254)], 0).into())
+    socket.bind(([127, 0, 0, rand::random_range(2..=254)], 0).into())
 }
 
 /// Outgoing sockets set `SO_REUSEADDR` too: otherwise one whose ephemeral port equals the listening port of a stopped
