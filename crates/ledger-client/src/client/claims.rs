@@ -17,7 +17,7 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout},
 };
 
-use super::{Replicas, route::poll_optional};
+use super::{Replicas, backoff::apply_jitter, route::poll_optional};
 use crate::protocol::{CLAIM_SESSION_DURATION, ClientCheckpoint, SessionRequest};
 
 /// How long a claim waits for the answer to its probe.
@@ -138,7 +138,7 @@ async fn send_requests(
     let connect = async {
         loop {
             match transport.connect(address, transport.network_id).await {
-                Err(TransportError::Busy(_)) => sleep(BUSY_RETRY_INTERVAL).await,
+                Err(TransportError::Busy(_)) => sleep(apply_jitter(BUSY_RETRY_INTERVAL)).await,
                 result => return result.map_err(std::io::Error::other),
             }
         }

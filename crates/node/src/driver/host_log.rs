@@ -262,7 +262,7 @@ impl HostLog {
 
     /// A daemon that does not run is no error.
     fn finish_attach(&mut self, result: io::Result<Option<Session>>) -> anyhow::Result<()> {
-        self.next_attach_time = Instant::now() + ATTACH_RETRY_INTERVAL;
+        self.next_attach_time = Instant::now() + ATTACH_RETRY_INTERVAL.mul_f64(rand::random_range(0.5..1.5));
         let session = match result {
             Ok(session) => session,
             Err(error) => {
