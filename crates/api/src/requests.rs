@@ -82,13 +82,36 @@ pub struct CreatedInvoice {
     pub fields: Invoice,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-#[serde(untagged, expecting = "expected an invoice's text, or an object with all of its fields")]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, JsonSchema)]
+#[serde(untagged)]
 pub enum InvoiceSource {
     /// The sender verifies the receiver's signature.
     Text(String),
     /// The caller has authenticated the fields.
     Fields(Invoice),
+}
+
+/// The derived code would buffer the whole value and try each variant, which doubles the cost of parsing a request.
+impl<'de> Deserialize<'de> for InvoiceSource {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct Visitor;
+        impl<'de> serde::de::Visitor<'de> for Visitor {
+            type Value = InvoiceSource;
+
+            fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+                formatter.write_str("an invoice's text, or an object with all of its fields")
+            }
+
+            fn visit_str<E>(self, text: &str) -> Result<InvoiceSource, E> {
+                Ok(InvoiceSource::Text(text.to_owned()))
+            }
+
+            fn visit_map<M: serde::de::MapAccess<'de>>(self, map: M) -> Result<InvoiceSource, M::Error> {
+                Invoice::deserialize(serde::de::value::MapAccessDeserializer::new(map)).map(InvoiceSource::Fields)
+            }
+        }
+        deserializer.deserialize_any(Visitor)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
