@@ -34,8 +34,10 @@ pub struct NodeSize {
     pub row_count: usize,
 }
 
+/// Returns the count from before the launcher has confined itself to some of them.
 pub fn count_cores() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from)
+    static CORE_COUNT: std::sync::OnceLock<usize> = std::sync::OnceLock::new();
+    *CORE_COUNT.get_or_init(|| std::thread::available_parallelism().map_or(1, usize::from))
 }
 
 /// The traffic of all rows, which a launcher need not hold.

@@ -11,7 +11,7 @@ use std::{
     os::unix::process::CommandExt,
     path::PathBuf,
     process::{Child, Command, ExitStatus, Stdio},
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, LazyLock, Mutex, MutexGuard},
     thread,
     time::Duration,
 };
@@ -57,6 +57,18 @@ fn disable_address_randomization() {
     }
 }
 
+/// Later threads inherit `cores`.
+fn confine_own_threads(cores: &CpuSet) -> Result<()> {
+    for entry in std::fs::read_dir("/proc/self/task")? {
+        match sched_setaffinity(Pid::from_raw(entry?.file_name().to_string_lossy().parse()?), cores) {
+            // The thread has exited meanwhile.
+            Err(rustix::io::Errno::SRCH) => {}
+            result => result.context("cannot confine the launcher to the spare cores")?,
+        }
+    }
+    Ok(())
+}
+
 type SpawnRequest = (Command, oneshot::Sender<io::Result<Child>>);
 
 /// Spawns every child from one thread, because the parent death signal fires when the spawning thread ends.
@@ -67,18 +79,24 @@ pub struct Supervisor {
 }
 
 impl Supervisor {
-    /// If this process may use more than `core_count` cores, the children run on the first `core_count` of them.
+    /// If this process may use more than `core_count` cores, the children run on the first `core_count` of them, and this
+    /// process on the others.
     pub fn new(executable: PathBuf, core_count: usize) -> Result<Self> {
-        let mut cores = sched_getaffinity(None)?;
+        static ORIGINAL_CORES: LazyLock<rustix::io::Result<CpuSet>> = LazyLock::new(|| sched_getaffinity(None));
+        let mut cores = (*ORIGINAL_CORES)?;
         if core_count < count_cores() {
-            let spare_cores: Vec<_> =
-                (0..CpuSet::MAX_CPU).filter(|core| cores.is_set(*core)).skip(core_count).collect();
-            spare_cores.into_iter().for_each(|core| cores.unset(core));
+            let mut spare_cores = CpuSet::new();
+            let indices: Vec<_> = (0..CpuSet::MAX_CPU).filter(|core| cores.is_set(*core)).skip(core_count).collect();
+            for index in indices {
+                cores.unset(index);
+                spare_cores.set(index);
+            }
+            confine_own_threads(&spare_cores)?;
         }
         let (requests, mut receiver) = mpsc::channel::<SpawnRequest>(SPAWN_QUEUE_LENGTH);
         thread::Builder::new().name("supervisor".into()).spawn(move || {
             disable_address_randomization();
-            sched_setaffinity(None, &cores).expect("a thread may narrow its own affinity");
+            sched_setaffinity(None, &cores).expect("the process has had these cores");
             while let Some((mut command, response)) = receiver.blocking_recv() {
                 if let Err(Ok(mut child)) = response.send(command.spawn()) {
                     let _ = child.kill().and_then(|()| child.wait());
