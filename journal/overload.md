@@ -1,5 +1,7 @@
 # Overload
 
+The window described here was replaced; see [overload-control.md](overload-control.md).
+
 Measured with `sablewire experiment overload`: 40 nodes on two cores, one run per design.
 
 ## Forwarders refuse

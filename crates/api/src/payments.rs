@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 const MAX_IDEMPOTENCY_KEY_BYTES: usize = 128;
 /// The `failure_reason` of a payment whose outcome a stale disk lost. Its status stays pending, and `resolved_at_ms` is set.
 pub const OUTCOME_UNKNOWN: &str = "outcome_unknown";
+/// The message of the `unavailable` error for a payment that could not leave the sender's queue in time.
+pub const SEND_QUEUE_FULL: &str = "node_overloaded: more payments wait than the network can take in time";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]

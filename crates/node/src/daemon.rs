@@ -166,7 +166,7 @@ impl Daemon {
         let api_listener = bind("api.listen_address", config.api.listen_address)?;
 
         let (input_sender, inputs) = mpsc::channel(MAX_INPUT_COUNT);
-        let (call_sender, calls) = mpsc::channel(MAX_CALL_COUNT);
+        let (call_sender, calls) = mpsc::channel(MAX_QUEUED_CALL_COUNT);
         let handle = DriverHandle { calls: call_sender };
         let results = ResultWriter { driver: handle.clone() };
         let replication = Replication::new(Arc::clone(&pair), handle.clone());

@@ -48,7 +48,9 @@ fn describe_remedy(error: &ForwardError) -> String {
             format!("a claim deadline over 2 ticks and 500 ms after its arrival, and no later than tick {expiry}")
         }
         ForwardError::Draining => "ending the drain with `sablewire drain --resume`".into(),
-        ForwardError::Overloaded => "less load or more worker_threads; endorsed HTLCs are refused last".into(),
+        ForwardError::Overloaded => {
+            "less load on this node or on the outgoing peer; endorsed HTLCs are refused last".into()
+        }
         ForwardError::LedgerUnreachable => "a connection to one of ledger.addresses".into(),
         ForwardError::UnknownChannel => "a route over open channels of this node".into(),
         ForwardError::PeerUnavailable => "an outgoing peer that is connected and acknowledges updates".into(),

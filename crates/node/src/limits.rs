@@ -18,10 +18,13 @@ pub const INPUT_BUDGET_BYTES_PER_WORKER: usize = 1 << 20;
 pub const MAX_OUTBOX_BYTES: usize = 64 << 20;
 /// The capacity of the driver's queue of network inputs, and the most that share one commit.
 pub const MAX_INPUT_COUNT: usize = 1024;
-/// The capacity of the driver's queue of API calls, and the most that share one commit.
+/// The most API calls that share one commit.
 pub const MAX_CALL_COUNT: usize = 128;
 /// The records after which a snapshot is due, however few they are: about 28,000 forwards. A snapshot of a hub costs as much as 1,000.
 pub const MAX_LOG_BYTES: usize = 64 << 20;
+/// The capacity of the driver's queue of API calls. All share one commit while the send window is full: otherwise the
+/// requests that it would refuse at once would wait in their socket, and arrive after the overload has ended.
+pub const MAX_QUEUED_CALL_COUNT: usize = 4096;
 
 pub const MAX_API_CONNECTION_COUNT: usize = 544;
 /// One in this many API connections is reserved for requests that do not wait, another one for the admin token, and a third for

@@ -15,7 +15,7 @@ use super::{
     socket::BodyReaders,
 };
 use crate::{
-    limits::{MAX_BODY_BYTES, MAX_CALL_COUNT, MAX_PIPELINED_ITEM_COUNT, MAX_UNSENT_RESULT_COUNT},
+    limits::{MAX_BODY_BYTES, MAX_PIPELINED_ITEM_COUNT, MAX_QUEUED_CALL_COUNT, MAX_UNSENT_RESULT_COUNT},
     token::Scope,
 };
 
@@ -34,7 +34,7 @@ async fn read_available_lines(reader: &mut LineReader) -> Vec<LineResult> {
     let (mut lines, mut byte_count) = (vec![reader.read_line().await], 0);
     while let Some(Ok(Some(line))) = lines.last() {
         byte_count += line.len();
-        if lines.len() >= MAX_CALL_COUNT || byte_count >= MAX_BODY_BYTES {
+        if lines.len() >= MAX_QUEUED_CALL_COUNT || byte_count >= MAX_BODY_BYTES {
             break;
         }
         tokio::select! {
@@ -95,7 +95,8 @@ impl Api {
                     }
                 }
             };
-            match self.enqueue_command(&line, scope).await {
+            // The task's budget would end after 128 commands, and the driver would run between them.
+            match tokio::task::unconstrained(self.enqueue_command(&line, scope)).await {
                 Ok((id, result, permit)) => {
                     let (responses, pair) = (responses.clone(), Arc::clone(&self.pair));
                     self.workers.spawn_task(async move {

@@ -67,7 +67,7 @@ use crate::{
     connection::Network,
     events::EventPublisher,
     input::Input,
-    limits::{MAX_CALL_COUNT, MAX_INPUT_COUNT},
+    limits::{MAX_CALL_COUNT, MAX_INPUT_COUNT, MAX_QUEUED_CALL_COUNT},
     results::ResultWriter,
     standby::{Pair, ReservedForPair},
     token_store::TokenStore,
@@ -233,7 +233,8 @@ impl Driver {
             self.receive_hosted_messages(&mut batch)?;
             self.delays.exchange_inputs(&mut batch, &self.clock);
             let input_count = batch.len();
-            self.handle_batch(&mut batch, ready_calls.take(MAX_CALL_COUNT));
+            let call_count = if self.switch.has_waiting_payments() { MAX_QUEUED_CALL_COUNT } else { MAX_CALL_COUNT };
+            self.handle_batch(&mut batch, ready_calls.take(call_count));
             loop {
                 if let Some(reason) = self.commit_batch().await? {
                     tracing::warn!("{reason}");

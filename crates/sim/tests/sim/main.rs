@@ -36,6 +36,7 @@ mod lost_notices;
 mod mass_events;
 mod model_traces;
 mod onion_jobs;
+mod overload;
 mod own_settles;
 mod parallel_channels;
 mod parts;

@@ -41,6 +41,13 @@ pub fn start_payment(world: &mut World, [sender, receiver]: [NodeIndex; 2]) {
     pay_with_retries(world, sender, &invoice).unwrap();
 }
 
+/// As [`start_payment`]. Returns false if the sender's queue is full.
+pub fn offer_payment(world: &mut World, [sender, receiver]: [NodeIndex; 2]) -> bool {
+    let invoice = create_invoice(world, receiver, InvoiceRequest { amount_msat: SMALL_AMOUNT, ..Default::default() });
+    let result = pay_with_retries(world, sender, &invoice);
+    result.map_err(|error| assert_eq!(error.to_string(), sablewire_api::SEND_QUEUE_FULL)).is_ok()
+}
+
 /// Waits until `payment_count` payments have a result, and returns those that have not settled.
 pub fn collect_failures(world: &mut World, payment_count: usize) -> Vec<PaymentView> {
     assert!(world.run_until(900_000, |world| world.resolved_payments.len() >= payment_count));
@@ -106,15 +113,16 @@ fn slow_swaps_cause_no_overload_refusal() {
 fn standing_queue_limits_only_the_payments_that_cross_it() {
     let mut world = start_default_network(&[[A, B], [B, C], [B, D]]);
     replace_link(&mut world, [B, C], 0, Some(64));
+    let mut refusal_count = 0;
     for index in 0..600 {
         if index % 20 == 0 {
             start_payment(&mut world, [A, D]);
         }
-        start_payment(&mut world, [A, C]);
+        refusal_count += usize::from(!offer_payment(&mut world, [A, C]));
         world.run_for(50);
     }
-    let failures = collect_failures(&mut world, 630);
-    assert!(failures.len() > 100, "only {} payments were refused", failures.len());
+    let failures = collect_failures(&mut world, 630 - refusal_count);
+    assert!(refusal_count + failures.len() > 100, "only {} payments were refused", refusal_count + failures.len());
     for view in failures {
         let expected = (Some(world.plan.node_ids[C as usize]), Some("node_overloaded"), 0);
         assert_eq!((view.receiver, view.failure_reason.as_deref(), view.attempt_count), expected);
@@ -125,11 +133,16 @@ fn standing_queue_limits_only_the_payments_that_cross_it() {
 fn queues_at_every_channel_of_one_forwarder_do_not_limit_another_peer() {
     let mut world = start_default_network(&[[A, B], [B, C], [B, D], [B, E], [A, 5]]);
     [C, D, E].into_iter().for_each(|receiver| replace_link(&mut world, [B, receiver], 0, Some(16)));
+    let mut refusal_count = 0;
     for index in 0..200 {
-        start_payment(&mut world, [A, if index % 10 == 0 { 5 } else { C + index % 3 }]);
+        if index % 10 == 0 {
+            start_payment(&mut world, [A, 5]);
+        } else {
+            refusal_count += usize::from(!offer_payment(&mut world, [A, C + index % 3]));
+        }
         world.run_for(100);
     }
-    let (failures, fast_peer) = (collect_failures(&mut world, 200), world.plan.node_ids[5]);
+    let (failures, fast_peer) = (collect_failures(&mut world, 200 - refusal_count), world.plan.node_ids[5]);
     assert!(!failures.is_empty() && failures.iter().all(|view| view.receiver != Some(fast_peer)));
 }
 
@@ -138,12 +151,18 @@ fn queues_at_every_channel_of_one_forwarder_do_not_limit_another_peer() {
 fn queue_of_a_slow_link_stays_shorter_than_the_registration_timeout() {
     let mut world = start_default_network(&[[A, B], [B, C], [A, D]]);
     replace_link(&mut world, [A, B], 0, Some(16));
+    let mut refusal_count = 0;
     for index in 0..1200 {
-        start_payment(&mut world, [A, if index % 5 == 0 { C } else { D }]);
+        if index % 5 == 0 {
+            refusal_count += usize::from(!offer_payment(&mut world, [A, C]));
+        } else {
+            start_payment(&mut world, [A, D]);
+        }
         world.run_for(50);
     }
-    let (failures, slow_receiver) = (collect_failures(&mut world, 1200), Some(world.plan.node_ids[C as usize]));
-    assert!(failures.len() < 160, "the link carries 100 payments, and {} of 240 failed", failures.len());
+    let failures = collect_failures(&mut world, 1200 - refusal_count);
+    let (failure_count, slow_receiver) = (refusal_count + failures.len(), Some(world.plan.node_ids[C as usize]));
+    assert!(failure_count < 160, "the link carries 100 payments, and {failure_count} of 240 failed");
     assert!(failures.iter().all(|view| view.receiver == slow_receiver && view.attempt_count == 0));
     let latencies_ms =
         world.resolved_payments.iter().map(|(_, _, view)| view.resolved_at_ms.unwrap().ms_since(view.created_at_ms));

@@ -17,8 +17,9 @@ use crate::{
     channel::{Link, LinkTable},
     forwarding::{CircuitMap, Counters, HtlcKey, IncomingHtlc, MIN_EXPIRY_TICKS, Offer, Usage},
     policy::{
-        HoldCache, ReplayFilter, ReplayTag,
+        HoldCache, Load, ReplayFilter, ReplayTag,
         prepayments::{measure_prepayment, require_prepayment},
+        shedding::{LoadShedder, lacks_credit},
     },
     resolution::is_deadline_out_of_range,
     runtime::{Context, clear_buffer},
@@ -26,16 +27,6 @@ use crate::{
 
 /// The entries of a proof that only HTLCs of a low rank may take, so that withheld settles cannot fill it.
 const RESERVED_PROOF_HTLC_COUNT: u32 = 2048;
-
-/// The driver's measure of its backlog. Resolutions and deadlines are handled at every level.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Load {
-    Normal,
-    /// Only HTLCs that stay endorsed are sent.
-    High,
-    /// No new HTLC is sent.
-    Saturated,
-}
 
 /// The stored form of a [`ReplayTag`].
 pub(crate) type ReplayKey = (Tick, [u8; 16]);
@@ -69,7 +60,7 @@ pub(crate) struct AdmissionControl {
     peer_limits: BTreeMap<NodeId, PeerLimits>,
     pub forwarded_onions: ReplayFilter,
     holds: HoldCache,
-    load: Load,
+    shedder: LoadShedder,
     is_draining: bool,
     unsaved_events: Vec<AdmissionEvent>,
 }
@@ -81,7 +72,7 @@ impl AdmissionControl {
             peer_limits: BTreeMap::new(),
             forwarded_onions: ReplayFilter::default(),
             holds: HoldCache::default(),
-            load: Load::Normal,
+            shedder: LoadShedder::default(),
             is_draining: false,
             unsaved_events: Vec::new(),
         }
@@ -95,12 +86,8 @@ impl AdmissionControl {
         &self.peer_limits
     }
 
-    pub fn load(&self) -> Load {
-        self.load
-    }
-
     pub fn set_load(&mut self, load: Load) {
-        self.load = load;
+        self.shedder.load = load;
     }
 
     pub fn is_draining(&self) -> bool {
@@ -210,7 +197,10 @@ impl AdmissionControl {
         let request = build_request(input, incoming_scid.map(|scid| input.links.get(scid)), link, usage, offer);
         let mut grant = self.admission.evaluate(&request).map_err(ForwardError::Admission)?;
         check_unsettled_htlcs(link, counters, offer.amount, &grant)?;
-        if self.load == Load::Saturated || (self.load == Load::High && !grant.is_endorsed) {
+        if incoming_key.is_some()
+            && (lacks_credit(input.context.now(), link, usage.htlc_count, &grant)
+                || self.shedder.shed_forward(grant.is_endorsed))
+        {
             return Err(ForwardError::Overloaded);
         }
         if let Some(key) = incoming_key {

@@ -7,10 +7,11 @@ mod holds;
 mod prepayments;
 mod refusals;
 mod replay;
+mod shedding;
 
-pub use admission_control::Load;
 pub(crate) use admission_control::{
     AdmissionControl, AdmissionEvent, AdmissionInput, ReplayKey, check_capacity, check_expiry, is_expiry_undecided,
 };
 pub(crate) use holds::{HoldCache, detect_slow_jam};
 pub(crate) use replay::{ReplayFilter, ReplayTag};
+pub use shedding::Load;

@@ -21,6 +21,7 @@ pub(crate) enum Task {
     Invoice { index: u64 },
     IncompleteSet { index: u64 },
     Payment { index: u64 },
+    SendWindow,
     Heartbeat,
     QueryDetached(Scid),
     Submission { nonce: u64 },

@@ -10,7 +10,6 @@ use sablewire_proto::{
 
 use crate::{
     Switch,
-    policy::Load,
     runtime::{Deadline, NodeTime, Task},
     sending::{PlannedAttempt, onion_jobs::OnionWork, validate_request},
 };
@@ -47,11 +46,17 @@ impl Switch {
         if state.admission_control.is_draining() {
             return Err(CommandError::Unavailable("the node is draining".into()));
         }
+        state.payments.check_queue_capacity(&self.context, &invoice, &options)?;
         if options.idempotency_key.is_some() && !is_keysend {
             self.check_unknown_key(&invoice)?;
         }
         let state = &mut self.state;
         Ok(state.payments.create_payment(&mut self.context, state.recovery.lost_period(), invoice, options))
+    }
+
+    /// Returns whether payments wait for the send window. A new one is then likely to wait or be refused, which is cheap.
+    pub fn has_waiting_payments(&self) -> bool {
+        self.state.payments.has_window_waiters()
     }
 
     /// Starts the next attempt of the payment `index`, if it has none.
@@ -91,10 +96,7 @@ impl Switch {
             _ if state.admission_control.is_draining() => {
                 self.refuse_attempt(index, Scid::default(), &ForwardError::Draining)
             }
-            _ if state.admission_control.load() == Load::Saturated => {
-                self.refuse_attempt(index, Scid::default(), &ForwardError::Overloaded)
-            }
-            _ => return true,
+            _ => return state.payments.enter_window(context, state.recovery.lost_period(), index),
         }
         false
     }

@@ -51,7 +51,8 @@ impl AddBacklog {
         });
     }
 
-    pub fn is_full(&self, now: NodeTime, staged_count: usize) -> bool {
-        self.limit.is_some_and(|(limit, end)| now < end && self.add_count + staged_count as u64 >= limit)
+    /// Returns the number of unacknowledged and staged adds and their limit, if there is one.
+    pub fn get_usage(&self, now: NodeTime, staged_count: usize) -> Option<(u64, u64)> {
+        self.limit.filter(|(_, end)| now < *end).map(|(limit, _)| (self.add_count + staged_count as u64, limit))
     }
 }

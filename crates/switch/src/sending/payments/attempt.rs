@@ -13,6 +13,7 @@ use sablewire_proto::{
 use sablewire_routing::{AttemptOutcome, Limit, RouteHop, Router};
 
 use super::{
+    overload::choose_overload_backoff,
     record::{ActivePayment, Attempt, ExpiryTerms},
     route::{PricedRoute, RoutePlanner},
 };
@@ -32,8 +33,10 @@ pub(super) enum Step {
     Delay {
         delay_ms: u64,
     },
-    /// The only route has an unavailable node. No event ends this wait early.
-    RetryLater,
+    /// The only route has an unavailable node, or a node is overloaded. No event ends this wait early.
+    RetryLater {
+        delay_ms: u64,
+    },
     /// A deadline was missed, and no route is left. No event ends this wait early.
     Backoff {
         delay_ms: u64,
@@ -116,7 +119,13 @@ impl ActivePayment {
                 && self.last_failure.as_deref() == Some(FailureCode::NodeUnavailable.as_str())
                 && self.excluded_channels.pop().is_some()
             {
-                return Err(Step::RetryLater);
+                return Err(Step::RetryLater { delay_ms: UNAVAILABLE_RETRY_DELAY_MS });
+            }
+            if route.is_err()
+                && self.last_failure.as_deref() == Some(FailureCode::NodeOverloaded.as_str())
+                && self.excluded_channels.pop().is_some()
+            {
+                return Err(choose_overload_backoff(context, 1));
             }
         }
         let planner = RoutePlanner::new(context, links, self, attempt_secret);
@@ -211,10 +220,9 @@ impl ActivePayment {
     pub(super) fn interpret_refusal(&mut self, scid: Scid, error: &ForwardError) -> Step {
         let reason = error.failure_code().as_str();
         match error {
-            ForwardError::Overloaded
-            | ForwardError::Draining
-            | ForwardError::LedgerUnreachable
-            | ForwardError::ExpiryOutOfRange { .. } => Step::Fail(reason),
+            ForwardError::Draining | ForwardError::LedgerUnreachable | ForwardError::ExpiryOutOfRange { .. } => {
+                Step::Fail(reason)
+            }
             _ => {
                 self.failed_route = Default::default();
                 self.exclude_channel(scid, reason)
@@ -265,9 +273,7 @@ impl ActivePayment {
             // The HTLC has reached the receiver nearly expired, and a new attempt has a later expiry.
             (Some(ExpiryOutOfRange), None) if self.terms.expiry.get_final_expiry().is_none() => Step::Attempt,
             (Some(ExpiryOutOfRange), None) => Step::Fail(reason),
-            // A retry after an overload would add to it.
-            (Some(NodeOverloaded), _)
-            | (Some(PaymentRejected | InvoiceAlreadyPaid | InvoiceOutcomeUnknown | InvoicePaymentPending), None) => {
+            (Some(PaymentRejected | InvoiceAlreadyPaid | InvoiceOutcomeUnknown | InvoicePaymentPending), None) => {
                 Step::Fail(reason)
             }
             (Some(FeeInsufficient | ExpiryOutOfRange), Some(_)) if !self.has_refreshed_graph => Step::RefreshGraph,

@@ -3,6 +3,7 @@
 mod attempt;
 mod backlog;
 mod deadline;
+mod overload;
 mod parts;
 mod prepayment;
 mod record;
@@ -11,6 +12,7 @@ mod reservation;
 mod restarts;
 mod route;
 mod route_history;
+mod send_rate;
 mod send_window;
 mod slow_peers;
 mod split;
@@ -221,7 +223,6 @@ impl OutboundPayments {
         let active = self.get_active_mut(index).filter(|active| !active.has_attempt())?;
         active.quote_history.is_receiver_suspect = is_suspect;
         context.waits.cancel(Task::Payment { index });
-        let (is_windowed, is_endorsed) = (attempt_count == 0 && active.is_windowed(), active.terms.is_endorsed);
         let has_used_attempts = active.has_used_attempts(attempt_count);
         // The lost period may have reported a restored payment as failed.
         let result = if index < lost_period.first_new_payment_index {
@@ -246,17 +247,8 @@ impl OutboundPayments {
             }
         };
         let result = result.and_then(|mut route| {
-            let hops = route
-                .hops
-                .iter()
-                .scan(context.node_id, |payer, hop| Some([std::mem::replace(payer, hop.payee), hop.payee]));
-            if is_windowed && let Err(hop_index) = self.window.admit_payment(context.now(), index, is_endorsed, hops) {
-                let reason = FailureCode::NodeOverloaded.as_str();
-                let Some(hop_index) = hop_index else { return Err(Step::Fail(reason)) };
-                let active = self.get_active_mut(index).expect("the route was just planned");
-                return Err(active.exclude_channel(route.hops[hop_index].scid, reason));
-            }
             let route_ms = self.route_delays.estimate_duration_ms(context.now(), links, &route);
+            let may_detour = !self.window.is_overload_widespread();
             let payment_id = self.payment_ids.derive_id(context, index);
             let active = self.get_active_mut(index).expect("the route was just planned");
             match active.find_missing_reservation(context, lost_period, route.expiry) {
@@ -265,7 +257,9 @@ impl OutboundPayments {
                     Err(Step::Fail(FailureCode::Expired.as_str()))
                 }
                 // The peers have not verified the disk that holds the grant.
-                Some(_) if has_used_attempts && can_delay => Err(Step::RetryLater),
+                Some(_) if has_used_attempts && can_delay => {
+                    Err(Step::RetryLater { delay_ms: UNAVAILABLE_RETRY_DELAY_MS })
+                }
                 Some(_) if has_used_attempts => Err(Step::Fail(FailureCode::NodeUnavailable.as_str())),
                 // The router does not enforce the balance on a given route.
                 Some(_) if route.lacks_balance_for_reservation(context, links) => {
@@ -276,7 +270,7 @@ impl OutboundPayments {
                     let can_retry = !active.has_used_attempts(attempt_count + 1)
                         && active.can_afford_retries(links, &route, attempt_count, fee_budget);
                     // A plain lock that fails has spent its reservation.
-                    if can_retry && (reservation.is_some() || active.lock_kind == LockKind::Attempt) {
+                    if may_detour && can_retry && (reservation.is_some() || active.lock_kind == LockKind::Attempt) {
                         active.mark_avoidable_hops(&mut route, attempt_count);
                     }
                     let deadline = active.choose_deadline(context, &route, route_ms, can_retry, reservation.is_some());
@@ -341,7 +335,7 @@ impl OutboundPayments {
     ) {
         if is_expiry_undecided(context, error) {
             self.undecided_indices.insert(index);
-            self.window.finish_payment(index);
+            self.window.finish_payment(&mut context.waits, index);
         } else if let Some(active) = self.get_active_mut(index).filter(|active| !active.has_attempt()) {
             let step = active.interpret_refusal(scid, error);
             self.take_step(context, lost_period, index, step);
@@ -393,6 +387,8 @@ impl OutboundPayments {
         );
         let step = active.adapt_to_restart(&attempt, failure, step);
         let is_last = active.has_used_attempts(attempt_count);
+        let is_overloaded = failure.code == Some(FailureCode::NodeOverloaded);
+        let step = if is_overloaded { self.pace_overload_retry(context, index, step) } else { step };
         self.take_step(context, lost_period, index, if is_last { Step::Fail("no_route") } else { step });
     }
 
@@ -405,17 +401,9 @@ impl OutboundPayments {
         preimage: Preimage,
         queue: Option<RouteQueue>,
     ) -> Option<(Msat, Msat)> {
+        queue.into_iter().for_each(|queue| self.record_route_queue(context, index, queue));
         let record = self.history.get(index)?;
         let attempt = record.active()?.attempt.as_ref().expect("a payment with an outgoing HTLC has an attempt");
-        if let Some(queue) = queue
-            && record.attempt_count == 1
-            && record.active()?.is_windowed()
-        {
-            let hop_index = usize::from(queue.hop_index).min(attempt.hops.len() - 1);
-            let payer = attempt.hops[..hop_index].last().map_or(context.node_id, |(_, node_id)| *node_id);
-            let (_, payee) = attempt.hops[hop_index];
-            self.window.record_queue_delay(context.now(), queue.delay_ms, [payer, payee]);
-        }
         let (amount, success_fee) = (record.amount, attempt.success_fee);
         self.prepaid_receivers.record_settlement(&record.active()?.invoice.receiver);
         router.record_attempt(Timestamp(context.now().0), &attempt.hops, amount, AttemptOutcome::Settled);
@@ -437,7 +425,7 @@ impl OutboundPayments {
         let record = self.history.update_feed(index, true);
         context.outbox.push_durable(Output::PaymentResolved(Box::new(record.to_view())));
         self.active_count -= 1;
-        self.window.finish_payment(index);
+        self.window.finish_payment(&mut context.waits, index);
         self.delay_deadlines.remove(&index);
         self.remaining_delays_ms.remove(&index);
         self.retry_times.remove(&index);
@@ -577,14 +565,14 @@ impl OutboundPayments {
             Step::Attempt => context.waits.wake(Task::Payment { index }),
             Step::Split(routes) => active.parts.planned_routes = routes,
             Step::Delay { delay_ms } => self.delay_payment(context, index, delay_ms),
-            Step::RetryLater => {
+            Step::RetryLater { delay_ms } => {
                 let deadline = self.compute_delay_deadline(context.now(), index);
-                self.retry_times.insert(index, context.now().add_ms(UNAVAILABLE_RETRY_DELAY_MS).min(deadline));
-                self.delay_payment(context, index, UNAVAILABLE_RETRY_DELAY_MS);
+                self.retry_times.insert(index, context.now().add_ms(delay_ms).min(deadline));
+                self.delay_payment(context, index, delay_ms);
             }
             Step::Backoff { delay_ms } => {
                 self.retry_times.insert(index, context.now().add_ms(delay_ms));
-                self.window.finish_payment(index);
+                self.window.finish_payment(&mut context.waits, index);
                 context.schedule_after(Task::Payment { index }, delay_ms);
             }
             Step::AwaitBacklog { delay_ms } => {

@@ -184,12 +184,11 @@ pub(crate) struct Attempt {
 
 impl ActivePayment {
     pub fn new(invoice: Invoice, options: PaymentOptions, requested_at: NodeTime) -> Self {
+        let is_endorsed = is_endorsed(&invoice, &options);
         let (invoice, LockRequest { kind: lock_kind, min_claim_window_ms }) = invoice.into_parts();
-        // An invoice with a plain lock waits for its application, whatever hold it announces.
-        let is_prompt = lock_kind == LockKind::Attempt && invoice.hold_ms <= MAX_ENDORSED_HOLD_MS;
         let terms = PaymentTerms {
             fee_limit: options.fee_limit_msat.unwrap_or(compute_default_fee_limit(invoice.amount_msat)),
-            is_endorsed: options.endorsed.unwrap_or(is_prompt),
+            is_endorsed,
             expiry: options.expiry_tick.map_or(ExpiryTerms::Default, ExpiryTerms::Final),
             route: options.route,
             max_attempt_count: options.max_attempt_count.unwrap_or(
@@ -249,8 +248,13 @@ impl ActivePayment {
 
     /// A given route is always attempted, and the latency of a held payment says nothing about load.
     pub fn is_windowed(&self) -> bool {
-        self.terms.route.is_none() && self.invoice.hold_ms == 0 && !self.has_awaited_backlog
+        self.terms.route.is_none() && self.invoice.hold_ms == 0
     }
+}
+
+pub(super) fn is_endorsed(invoice: &Invoice, options: &PaymentOptions) -> bool {
+    // An invoice with a plain lock waits for its application, whatever hold it announces.
+    options.endorsed.unwrap_or(invoice.lock_kind == LockKind::Attempt && invoice.hold_ms <= MAX_ENDORSED_HOLD_MS)
 }
 
 pub(crate) fn compute_default_fee_limit(amount: Msat) -> Msat {

@@ -6,7 +6,7 @@ use sablewire_proto::{
 };
 
 use super::{
-    attempt::Step,
+    attempt::{Step, UNAVAILABLE_RETRY_DELAY_MS},
     record::{ActivePayment, Attempt},
 };
 
@@ -27,7 +27,7 @@ impl RestartWaits {
     fn start_wait(&mut self) -> Option<Step> {
         (self.wait_count < MAX_WAIT_COUNT).then(|| {
             self.wait_count += 1;
-            Step::RetryLater
+            Step::RetryLater { delay_ms: UNAVAILABLE_RETRY_DELAY_MS }
         })
     }
 }

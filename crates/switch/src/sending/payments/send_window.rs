@@ -1,105 +1,309 @@
-//! Congestion control for a node's own payments.
+//! The queue of a node's own payments. See journal/overload-control.md.
 //!
-//! Refusing an add costs a forwarder nearly as much as forwarding it, so only senders can end an overload. While most of
-//! a sender's payments report a queue, it limits how many it has in flight, and fails further ones over a queued hop at
-//! once, without fees. Other routes are never limited, because receivers can report any number of queues.
+//! Refusing an add costs a forwarder nearly as much as forwarding it, so an overload is cheap only at the senders. The
+//! payments that [`SendRate`] does not let start wait here, without a route or an onion.
+//! Receivers can report any queue, so the payments to those that have been slow have a lane of their own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeSet, VecDeque};
 
+use foldhash::{HashMap, HashSet};
 use sablewire_proto::NodeId;
 
-use crate::runtime::NodeTime;
+use super::send_rate::{QUEUE_DELAY_TARGET_MS, SendRate};
+use crate::runtime::{Deadline, NodeTime, Task, WaitQueue};
 
-/// A payment is slow if it has waited longer than this in the queues of its route.
-const QUEUE_DELAY_TARGET_MS: u16 = 400;
-/// Most payments must be slow for this long before the window shrinks, so that the end of a stall does not shrink it.
-const SHRINK_INTERVAL_MS: u64 = 500;
+/// A receiver is no longer slow after a payment with at most this queueing delay.
+const PROMPT_DELAY_MS: u16 = QUEUE_DELAY_TARGET_MS / 3;
+const MAX_SLOW_RECEIVER_COUNT: usize = 16_384;
 /// An older payment is held or stalled, and uses no capacity.
-const MAX_COUNTED_AGE_MS: u64 = 4000;
-const MIN_WINDOW: usize = 2;
-const MAX_QUEUED_HOP_COUNT: usize = 64;
-/// With queues at this many hops that share no node, the window can fall to `MIN_WINDOW`, and no detour is tried.
-const WIDESPREAD_QUEUE_COUNT: usize = 3;
-/// Otherwise it applies only to a sender with enough payments to be their cause.
+const MAX_COUNTED_AGE_MS: u64 = 3000;
+/// How often the queues are examined while no payment finishes.
+const POLL_INTERVAL_MS: u64 = 100;
+/// A congested lane queues as many payments as it starts in this many ms, and at least the second number.
+const QUEUE_CAPACITY: (f32, f32) = (5000.0, 256.0);
+/// The same while it overflows.
+const OVERFLOW_CAPACITY: (f32, f32) = (500.0, 16.0);
+/// The longest wait in a lane that overflows. A longer backlog would keep the network congested after an overload.
+const OVERFLOW_WAIT_MS: u64 = 1500;
+/// A lane overflows for this long after it has lost a payment.
+const OVERFLOW_DURATION_MS: u64 = 2000;
+/// Unendorsed payments get this share of the capacity.
+const UNENDORSED_SHARE: f32 = 0.75;
+/// The least window while one node or two hops explain the queues. A path that has become longer looks like such a queue.
 const MIN_LOCAL_WINDOW: f32 = 16.0;
-/// The weight of one payment in the share of slow payments.
-const SAMPLE_WEIGHT: f32 = 0.125;
+const WIDESPREAD_HOP_COUNT: usize = 3;
+const MAX_QUEUED_HOP_COUNT: usize = 8;
 
 /// A payer and its payee. Their channels share one connection, and so its queue.
-pub(crate) type Hop = [NodeId; 2];
+pub(super) type Hop = [NodeId; 2];
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub(super) enum WindowDecision {
+    Start,
+    Wait,
+    /// The payment has waited until its deadline.
+    Fail,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct WindowRequest {
+    pub receiver: NodeId,
+    pub is_endorsed: bool,
+    /// How long the payment may wait.
+    pub max_wait_ms: u64,
+    /// The payer has chosen `max_wait_ms`, and an overflow does not shorten it.
+    pub has_timeout: bool,
+}
+
+/// What the fulfill of a settled payment has reported.
+#[derive(Clone, Copy)]
+pub(super) struct RouteSample {
+    pub delay_ms: u16,
+    /// Where most of that delay was.
+    pub hop: Hop,
+    pub is_retry: bool,
+}
+
+struct Waiter {
+    request: WindowRequest,
+    since: NodeTime,
+}
+
+#[derive(Default)]
+struct Lane {
+    rate: SendRate,
+    /// The receiver and the start time, by payment index.
+    in_flight: HashMap<u64, (NodeId, NodeTime)>,
+    /// The indices that may be in `in_flight`, in the order of their start.
+    start_order: VecDeque<u64>,
+    /// The indices of the unendorsed and of the endorsed payments that wait.
+    queues: [BTreeSet<u64>; 2],
+    /// A long queue loses nothing to a burst. Once it has lost a payment it only delays the others, and is short until then.
+    overflow_end: NodeTime,
+    /// The hops that slow payments have last reported, the newest first.
+    queued_hops: Vec<Hop>,
+    /// A refusal or a queue at unrelated hops has shown that the congestion is real.
+    is_overload_confirmed: bool,
+}
 
 #[derive(Default)]
 pub(crate) struct SendWindow {
-    /// Start times by payment index.
-    in_flight: BTreeMap<u64, NodeTime>,
-    /// The limit and the time of its last reduction. It lapses after `MAX_COUNTED_AGE_MS`.
-    limit: Option<(f32, NodeTime)>,
-    /// The hops that slow payments have last reported, the newest first.
-    queued_hops: Vec<(Hop, NodeTime)>,
-    slow_share: f32,
-    slow_since: Option<NodeTime>,
+    /// For the other receivers, and for `slow_receivers`.
+    lanes: [Lane; 2],
+    slow_receivers: HashSet<NodeId>,
+    /// By payment index.
+    waiters: HashMap<u64, Waiter>,
+}
+
+impl Lane {
+    fn has_room(&self) -> bool {
+        let min_window = if self.is_overload_confirmed { 1.0 } else { MIN_LOCAL_WINDOW };
+        let window = self.rate.compute_window(self.count_waiters());
+        self.rate.has_start_budget()
+            && window.is_none_or(|window| (self.in_flight.len() + 1) as f32 <= window.max(min_window))
+    }
+
+    fn count_waiters(&self) -> usize {
+        self.queues.iter().map(BTreeSet::len).sum()
+    }
+
+    fn start_payment(&mut self, now: NodeTime, index: u64, receiver: NodeId) {
+        self.in_flight.insert(index, (receiver, now));
+        self.start_order.push_back(index);
+        self.rate.record_start();
+    }
+
+    /// Removes a payment that has been in flight for `MAX_COUNTED_AGE_MS`, and returns its receiver.
+    fn pop_stalled_payment(&mut self, now: NodeTime) -> Option<NodeId> {
+        loop {
+            let index = *self.start_order.front()?;
+            if self.in_flight.get(&index).is_some_and(|(_, start)| now.ms_since(*start) < MAX_COUNTED_AGE_MS) {
+                return None;
+            }
+            self.start_order.pop_front();
+            if let Some((receiver, _)) = self.in_flight.remove(&index) {
+                return Some(receiver);
+            }
+        }
+    }
+
+    fn record_queued_hop(&mut self, hop: Hop) {
+        self.queued_hops.retain(|queued_hop| *queued_hop != hop);
+        self.queued_hops.truncate(MAX_QUEUED_HOP_COUNT - 1);
+        self.queued_hops.insert(0, hop);
+        let is_shared = |node| self.queued_hops.iter().all(|hop| hop.contains(node));
+        self.is_overload_confirmed |= self.queued_hops.len() >= WIDESPREAD_HOP_COUNT && !hop.iter().any(is_shared);
+    }
 }
 
 impl SendWindow {
-    /// Fails if the payment may not start on `route`, with the index of the queued hop if another route could avoid it.
-    /// Unendorsed payments get half of the window.
-    pub fn admit_payment(
+    pub fn has_waiters(&self) -> bool {
+        !self.waiters.is_empty()
+    }
+
+    /// Returns whether most payments meet queues at unrelated hops. A detour would then only add to them.
+    pub fn is_overload_widespread(&self) -> bool {
+        self.lanes.iter().any(|lane| lane.rate.is_congested() && lane.is_overload_confirmed)
+    }
+
+    /// Counts a request to pay `receiver`. Returns false if it could not start in time, and so should not be stored.
+    pub fn accept_request(&mut self, now: NodeTime, receiver: &NodeId, is_endorsed: bool) -> bool {
+        self.set_time(now);
+        let lane = &mut self.lanes[usize::from(self.slow_receivers.contains(receiver))];
+        lane.rate.record_request();
+        let (duration_ms, min_count) = if now < lane.overflow_end { OVERFLOW_CAPACITY } else { QUEUE_CAPACITY };
+        let capacity = (lane.rate.get_peak_starts_per_ms() * duration_ms).max(min_count);
+        let share = if is_endorsed { 1.0 } else { UNENDORSED_SHARE };
+        let is_full = lane.rate.is_congested() && lane.count_waiters() as f32 >= share * capacity;
+        if is_full && (is_endorsed || lane.queues[1].is_empty()) {
+            lane.overflow_end = now.add_ms(OVERFLOW_DURATION_MS);
+        }
+        !is_full
+    }
+
+    /// Decides whether the payment `index` may make its first attempt. If it waits, its task runs again when it may, or
+    /// at its deadline.
+    pub(super) fn admit_payment(
         &mut self,
         now: NodeTime,
-        payment_index: u64,
-        is_endorsed: bool,
-        mut route: impl Iterator<Item = Hop>,
-    ) -> Result<(), Option<usize>> {
-        while self.in_flight.first_key_value().is_some_and(|(_, start)| now.ms_since(*start) > MAX_COUNTED_AGE_MS) {
-            self.in_flight.pop_first();
+        waits: &mut WaitQueue,
+        index: u64,
+        request: WindowRequest,
+    ) -> WindowDecision {
+        if self.lanes.iter().any(|lane| lane.in_flight.contains_key(&index)) {
+            return WindowDecision::Start;
         }
-        self.limit.take_if(|(_, reduced_at)| now.ms_since(*reduced_at) > MAX_COUNTED_AGE_MS);
-        self.queued_hops.retain(|(_, reported_at)| now.ms_since(*reported_at) <= MAX_COUNTED_AGE_MS);
-        let is_queued = |hop| self.queued_hops.iter().any(|(queued_hop, _)| *queued_hop == hop);
-        let (limit, hop_index) = match self.limit.and_then(|(limit, _)| Some((limit, route.position(is_queued)?))) {
-            Some((limit, _)) if self.has_widespread_queues() => (limit, None),
-            Some((limit, index)) => (limit.max(MIN_LOCAL_WINDOW), Some(index)),
-            None => (f32::INFINITY, None),
-        };
-        let is_admitted = (self.in_flight.len() as f32) < if is_endorsed { limit } else { limit / 2.0 }
-            || self.in_flight.contains_key(&payment_index);
-        if is_admitted {
-            self.in_flight.insert(payment_index, now);
+        self.set_time(now);
+        let lane = &mut self.lanes[usize::from(self.slow_receivers.contains(&request.receiver))];
+        if !self.waiters.contains_key(&index) {
+            if lane.count_waiters() == 0 && lane.has_room() {
+                lane.start_payment(now, index, request.receiver);
+                return WindowDecision::Start;
+            }
+            if self.waiters.is_empty() {
+                waits.schedule(Task::SendWindow, Deadline::Time(now.add_ms(POLL_INTERVAL_MS)));
+            }
+            lane.queues[usize::from(request.is_endorsed)].insert(index);
         }
-        is_admitted.then_some(()).ok_or(hop_index)
+        let Waiter { request, since } = self.waiters.entry(index).or_insert(Waiter { request, since: now });
+        let deadline = since.add_ms(request.max_wait_ms);
+        if now < deadline {
+            waits.schedule(Task::Payment { index }, Deadline::Time(deadline));
+            return WindowDecision::Wait;
+        }
+        // Unendorsed payments can starve, and a payer can choose any timeout.
+        if request.is_endorsed && !request.has_timeout {
+            lane.overflow_end = now.add_ms(OVERFLOW_DURATION_MS);
+        }
+        self.finish_payment(waits, index);
+        WindowDecision::Fail
     }
 
-    pub fn finish_payment(&mut self, payment_index: u64) {
-        self.in_flight.remove(&payment_index);
+    /// Frees the payment's entry in its window or its queue. Unless `record_settle` has preceded, it counts as a failure.
+    pub fn finish_payment(&mut self, waits: &mut WaitQueue, index: u64) {
+        if self.waiters.remove(&index).is_some() {
+            self.lanes.iter_mut().flat_map(|lane| &mut lane.queues).for_each(|queue| _ = queue.remove(&index));
+        } else if self.has_waiters() {
+            waits.wake(Task::SendWindow);
+        }
+        for lane in &mut self.lanes {
+            if lane.in_flight.remove(&index).is_some() {
+                lane.rate.record_failure();
+            }
+        }
     }
 
-    /// Returns whether no single slow node, and no two slow hops, explain the recent queues.
-    pub fn has_widespread_queues(&self) -> bool {
-        let is_shared = |node| self.queued_hops.iter().all(|(hop, _)| hop.contains(node));
-        self.queued_hops.len() >= WIDESPREAD_QUEUE_COUNT && !self.queued_hops[0].0.iter().any(is_shared)
+    /// Starts the waiting payments for which their lane has room.
+    pub fn wake_waiters(&mut self, now: NodeTime, waits: &mut WaitQueue) {
+        self.set_time(now);
+        self.expire_overflowing_waiters(now, waits);
+        for lane_index in 0..self.lanes.len() {
+            while self.lanes[lane_index].has_room()
+                && let Some(index) = self.lanes[lane_index].queues.iter_mut().rev().find_map(BTreeSet::pop_first)
+            {
+                let WindowRequest { receiver, is_endorsed, .. } = self.waiters[&index].request;
+                if lane_index == 0 && self.slow_receivers.contains(&receiver) {
+                    self.lanes[1].queues[usize::from(is_endorsed)].insert(index);
+                } else {
+                    self.waiters.remove(&index);
+                    self.lanes[lane_index].start_payment(now, index, receiver);
+                    waits.wake(Task::Payment { index });
+                }
+            }
+        }
+        if self.has_waiters() {
+            waits.schedule(Task::SendWindow, Deadline::Time(now.add_ms(POLL_INTERVAL_MS)));
+        }
     }
 
-    /// Adjusts the window to a payment that has waited `delay_ms` in queues, mostly at `hop`. Returns whether it was slow.
-    pub fn record_queue_delay(&mut self, now: NodeTime, delay_ms: u16, hop: Hop) -> bool {
-        let is_slow = delay_ms > QUEUE_DELAY_TARGET_MS;
-        if is_slow {
-            self.queued_hops.retain(|(queued_hop, _)| *queued_hop != hop);
-            self.queued_hops.truncate(MAX_QUEUED_HOP_COUNT - 1);
-            self.queued_hops.insert(0, (hop, now));
+    /// Records that the payment `index` has settled.
+    pub(super) fn record_settle(&mut self, now: NodeTime, index: u64, receiver: NodeId, sample: RouteSample) {
+        let lane_index = self.select_sampled_lane(now, index, receiver, sample.delay_ms);
+        let entry = self.lanes.iter_mut().find_map(|lane| lane.in_flight.remove(&index));
+        let duration_ms = entry.filter(|_| !sample.is_retry).map(|(_, start)| now.ms_since(start));
+        let lane = &mut self.lanes[lane_index];
+        lane.rate.record_settle(duration_ms, sample.delay_ms);
+        if sample.delay_ms > QUEUE_DELAY_TARGET_MS {
+            lane.record_queued_hop(sample.hop);
+        } else if !lane.rate.is_congested() {
+            lane.queued_hops.clear();
+            lane.is_overload_confirmed = false;
         }
-        self.slow_share += SAMPLE_WEIGHT * (f32::from(is_slow) - self.slow_share);
-        if self.slow_share < 0.25 {
-            self.slow_since = None;
-        } else if self.slow_share > 0.5 {
-            self.slow_since.get_or_insert(now);
+    }
+
+    /// Records an attempt that has failed with `node_overloaded`. Returns whether its lane is congested.
+    pub fn record_refusal(&mut self, now: NodeTime, index: u64, receiver: NodeId) -> bool {
+        let lane_index = self.select_sampled_lane(now, index, receiver, u16::MAX);
+        let lane = &mut self.lanes[lane_index];
+        lane.rate.record_sample(true);
+        lane.is_overload_confirmed = true;
+        lane.rate.is_congested()
+    }
+
+    /// Expiry goes in the order of the queue, so a payment with `timeout_seconds` also keeps the later ones.
+    fn expire_overflowing_waiters(&mut self, now: NodeTime, waits: &mut WaitQueue) {
+        let lanes = self.lanes.iter_mut().filter(|lane| now < lane.overflow_end && lane.rate.is_congested());
+        for queue in lanes.flat_map(|lane| &mut lane.queues) {
+            while let Some(&index) = queue.first()
+                && let Some(waiter) = self.waiters.get_mut(&index)
+                && !waiter.request.has_timeout
+                && now.ms_since(waiter.since) >= OVERFLOW_WAIT_MS
+            {
+                queue.pop_first();
+                waiter.request.max_wait_ms = 0;
+                waits.wake(Task::Payment { index });
+            }
         }
-        if is_slow && self.slow_since.is_some_and(|since| now.ms_since(since) >= SHRINK_INTERVAL_MS) {
-            self.limit = Some(((self.in_flight.len() * 3 / 4).max(MIN_WINDOW) as f32, now));
-            self.slow_since = Some(now);
-        } else if let (false, Some((limit, _))) = (is_slow, &mut self.limit) {
-            *limit += if self.slow_since.is_some() { 0.25 } else { 1.0 };
+    }
+
+    /// Only the first slow payment to `receiver` counts against the other receivers.
+    fn select_sampled_lane(&mut self, now: NodeTime, index: u64, receiver: NodeId, delay_ms: u16) -> usize {
+        self.set_time(now);
+        let is_slow_lane = self.lanes[1].in_flight.contains_key(&index)
+            || (delay_ms > QUEUE_DELAY_TARGET_MS && self.slow_receivers.contains(&receiver));
+        if delay_ms <= PROMPT_DELAY_MS {
+            self.slow_receivers.remove(&receiver);
+        } else if delay_ms > QUEUE_DELAY_TARGET_MS {
+            self.mark_slow_receiver(receiver);
         }
-        is_slow
+        is_slow_lane.into()
+    }
+
+    fn mark_slow_receiver(&mut self, receiver: NodeId) {
+        if self.slow_receivers.len() >= MAX_SLOW_RECEIVER_COUNT {
+            self.slow_receivers.clear();
+        }
+        self.slow_receivers.insert(receiver);
+    }
+
+    fn set_time(&mut self, now: NodeTime) {
+        for lane_index in 0..self.lanes.len() {
+            while let Some(receiver) = self.lanes[lane_index].pop_stalled_payment(now) {
+                self.mark_slow_receiver(receiver);
+            }
+            let lane = &mut self.lanes[lane_index];
+            lane.rate.set_time(now, lane.count_waiters() > 0);
+        }
     }
 }
 
@@ -107,67 +311,49 @@ impl SendWindow {
 mod tests {
     use super::*;
 
-    const QUEUED_HOP: [u8; 2] = [0, 1];
+    const SLOW_RECEIVER: NodeId = NodeId([200; 32]);
 
-    fn build_hop(nodes: [u8; 2]) -> Hop {
-        nodes.map(|node| NodeId([node; 32]))
+    /// Returns how many of 20 payments to `receiver` start at once.
+    fn count_starts(window: &mut SendWindow, time_ms: u64, receiver: NodeId) -> usize {
+        let request = WindowRequest { receiver, is_endorsed: true, max_wait_ms: 10_000, has_timeout: false };
+        let first_index = 1000 * u64::from(receiver.0[0]);
+        let mut admit = |index| window.admit_payment(NodeTime(time_ms), &mut WaitQueue::default(), index, request);
+        (first_index..first_index + 20).filter(|index| admit(*index) == WindowDecision::Start).count()
     }
 
-    fn admit_payment(window: &mut SendWindow, time_ms: u64, index: u64, is_endorsed: bool, hop: [u8; 2]) -> bool {
-        window.admit_payment(NodeTime(time_ms), index, is_endorsed, [build_hop(hop)].into_iter()).is_ok()
-    }
-
-    /// Returns a window with 40 payments in flight that has seen slow ones at `times_ms`, on `hops` in turn.
+    /// Returns a window that has seen a slow payment to `SLOW_RECEIVER` at each of `times_ms`, on `hops` in turn.
     fn build_window(times_ms: impl Iterator<Item = u64>, hops: &[[u8; 2]]) -> SendWindow {
         let mut window = SendWindow::default();
-        assert!((0..40).all(|index| admit_payment(&mut window, 0, index, true, QUEUED_HOP)));
         for (time_ms, hop) in times_ms.zip(hops.iter().cycle()) {
-            assert!(window.record_queue_delay(NodeTime(time_ms), 1000, build_hop(*hop)));
+            let sample = RouteSample { delay_ms: 1000, hop: hop.map(|node| NodeId([node; 32])), is_retry: false };
+            window.record_settle(NodeTime(time_ms), 0, SLOW_RECEIVER, sample);
         }
         window
     }
 
     #[test]
     fn the_end_of_a_stall_limits_nothing() {
-        assert!(admit_payment(&mut build_window(1000..1100, &[QUEUED_HOP]), 1100, 40, false, QUEUED_HOP));
+        assert_eq!(count_starts(&mut build_window(1000..1100, &[[0, 1]]), 1100, SLOW_RECEIVER), 20);
     }
 
     #[test]
-    fn a_standing_queue_limits_unendorsed_payments_first() {
-        let mut window = build_window(1000..1600, &[QUEUED_HOP]);
-        assert!(!admit_payment(&mut window, 1600, 40, true, QUEUED_HOP));
-        (0..20).for_each(|index| window.finish_payment(index));
-        assert!(!admit_payment(&mut window, 1600, 41, false, QUEUED_HOP));
-        assert!(admit_payment(&mut window, 1600, 42, true, QUEUED_HOP));
-        assert!(
-            (43..200).all(|index| admit_payment(&mut window, 6000, index, false, QUEUED_HOP)),
-            "the limit has lapsed"
-        );
-    }
-
-    #[test]
-    fn queues_never_limit_other_routes() {
+    fn only_widespread_queues_limit_a_sender_with_few_payments_and_never_for_another_receiver() {
         let disjoint_hops: Vec<_> = (10..110).map(|node| [node, node + 100]).collect();
-        for hops in
-            [&[[0, 1], [2, 3]][..], &[[0, 1], [1, 2], [1, 3], [4, 1]], &[[8, 1], [8, 2], [3, 4]], &disjoint_hops]
-        {
-            let mut window = build_window(1000..1600, hops);
-            assert!(admit_payment(&mut window, 1600, 40, true, [8, 9]), "hops {hops:?}");
-            assert!(!admit_payment(&mut window, 1600, 41, true, hops[hops.len() - 1]), "hops {hops:?}");
+        for (hops, expected) in [
+            (&[[0, 1], [2, 3]][..], 16),
+            (&[[0, 1], [1, 2], [1, 3], [4, 1]], 16),
+            (&[[0, 1], [1, 2], [2, 3]], 1),
+            (&disjoint_hops, 1),
+        ] {
+            let mut window = build_window((0..=10_000).step_by(1000), hops);
+            assert_eq!(count_starts(&mut window, 10_000, SLOW_RECEIVER), expected, "hops {hops:?}");
+            assert_eq!(count_starts(&mut window, 10_000, NodeId([9; 32])), 20, "hops {hops:?}");
         }
     }
 
     #[test]
-    fn only_widespread_queues_limit_a_sender_with_few_payments() {
-        for (hops, expected) in [
-            (&[[0, 1], [2, 3]][..], true),
-            (&[[0, 1], [1, 2], [1, 3], [4, 1]], true),
-            (&[[0, 1], [1, 2], [2, 3]], false),
-        ] {
-            let mut window = build_window(1000..1600, hops);
-            (8..40).for_each(|index| window.finish_payment(index));
-            window.record_queue_delay(NodeTime(2100), 1000, build_hop(QUEUED_HOP));
-            assert_eq!(admit_payment(&mut window, 2100, 40, true, QUEUED_HOP), expected, "hops {hops:?}");
-        }
+    fn limit_ends_without_slow_payments() {
+        let mut window = build_window((0..=10_000).step_by(1000), &[[0, 1], [1, 2], [2, 3]]);
+        assert_eq!(count_starts(&mut window, 15_000, SLOW_RECEIVER), 20);
     }
 }

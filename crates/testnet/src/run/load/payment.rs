@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use sablewire_api::{ErrorCode, InvoiceSource, PaymentRequest, PaymentView};
+use sablewire_api::{ErrorCode, InvoiceSource, PaymentRequest, PaymentView, SEND_QUEUE_FULL};
 use sablewire_audit::PaymentResult;
 use sablewire_client::ClientError;
-use sablewire_proto::invoice::Invoice;
+use sablewire_proto::{invoice::Invoice, onion::FailureCode};
 
 use super::{LoadGenerator, RowRecord, invoices::RECEIVER_DOWN_REASON};
 use crate::run::clock::ScenarioClock;
@@ -77,6 +77,9 @@ impl LoadGenerator {
             match send_request.await {
                 Ok(view) => return Ok(view),
                 Err(error) if error.may_have_executed() => may_have_started = true,
+                Err(ClientError::Api(error)) if !may_have_started && error.message == SEND_QUEUE_FULL => {
+                    return Err(RowError::NotStarted(FailureCode::NodeOverloaded.as_str().to_owned()));
+                }
                 // A sender that knows the key returns the payment, so a final refusal also covers earlier requests.
                 Err(ClientError::Api(error)) if !may_have_started || error.code != ErrorCode::Unavailable => {
                     let is_conflict = !may_have_started && error.code == ErrorCode::Conflict;

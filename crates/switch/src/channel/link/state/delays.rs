@@ -16,7 +16,12 @@ impl Link {
 
     /// A further add would make settles wait too long behind the unacknowledged ones.
     pub fn is_backlog_full(&self, now: NodeTime) -> bool {
-        self.backlog.is_full(now, self.staged.adds.len())
+        self.get_backlog_usage(now).is_some_and(|(add_count, limit)| add_count >= limit)
+    }
+
+    /// Returns the number of adds that the peer has not acknowledged and their limit, if there is one.
+    pub fn get_backlog_usage(&self, now: NodeTime) -> Option<(u64, u64)> {
+        self.backlog.get_usage(now, self.staged.adds.len())
     }
 
     pub fn is_on_probation(&self, now: NodeTime) -> bool {

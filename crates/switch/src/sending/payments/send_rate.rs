@@ -1,0 +1,109 @@
+//! How many payments may start, from the rate at which they settle. See journal/overload-control.md.
+
+use crate::runtime::NodeTime;
+
+/// A payment is slow if it has waited longer than this in the queues of its route.
+pub(super) const QUEUE_DELAY_TARGET_MS: u16 = 300;
+/// The time constant of the counts of recent payments.
+const RATE_PERIOD_MS: f32 = 500.0;
+/// The time constant of the highest recent rate.
+const PEAK_PERIOD_MS: f32 = 5000.0;
+/// So many payments may start in one `RATE_PERIOD_MS` without any result.
+const INITIAL_START_COUNT: f32 = 32.0;
+/// Each payment that settles lets this many start. Queues grow for up to a second before the slow payments return.
+const STARTS_PER_SETTLE: f32 = 2.0;
+/// The weight of one payment in the averages.
+const SAMPLE_WEIGHT: f32 = 0.125;
+/// The share of slow payments at which a congestion starts, and that below which it can end.
+const SLOW_SHARES: [f32; 2] = [0.5, 0.25];
+/// The demand includes the rate that would start the waiting payments in this time.
+const BACKLOG_PERIOD_MS: f32 = 2000.0;
+/// The most by which unmet demand multiplies the target.
+const MAX_TARGET_FACTOR: f32 = 2.5;
+
+#[derive(Default)]
+pub(super) struct SendRate {
+    /// Counts that decay with `RATE_PERIOD_MS`.
+    request_count: f32,
+    start_count: f32,
+    settle_count: f32,
+    failure_count: f32,
+    /// The highest recent `start_count`.
+    peak_start_count: f32,
+    decayed_at: NodeTime,
+    /// The duration of a payment without its queueing delay.
+    base_duration_ms: f32,
+    slow_share: f32,
+    is_congested: bool,
+}
+
+impl SendRate {
+    /// Call it before any other method at a new time. A congestion does not end while payments wait.
+    pub fn set_time(&mut self, now: NodeTime, has_waiters: bool) {
+        let elapsed_ms = now.ms_since(std::mem::replace(&mut self.decayed_at, now)) as f32;
+        let factor = 1.0 / (1.0 + elapsed_ms / RATE_PERIOD_MS);
+        for count in [&mut self.request_count, &mut self.start_count, &mut self.settle_count, &mut self.failure_count] {
+            *count *= factor;
+        }
+        self.peak_start_count /= 1.0 + elapsed_ms / PEAK_PERIOD_MS;
+        if elapsed_ms >= PEAK_PERIOD_MS {
+            self.slow_share = 0.0;
+        }
+        self.is_congested &= has_waiters || self.slow_share > SLOW_SHARES[1];
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.is_congested
+    }
+
+    pub fn get_peak_starts_per_ms(&self) -> f32 {
+        self.peak_start_count / RATE_PERIOD_MS
+    }
+
+    /// Returns whether the recent results allow another start. A failure replaces its payment, and a settle adds one.
+    pub fn has_start_budget(&self) -> bool {
+        self.start_count < INITIAL_START_COUNT + STARTS_PER_SETTLE * self.settle_count + self.failure_count
+    }
+
+    /// Returns the limit on the payments in flight, if there is a congestion.
+    ///
+    /// By Little's law, the rate of the settles stays as it is while the delay meets the target, and otherwise moves towards it.
+    /// A sender that meets less of its demand has a higher target, and so gains on the others.
+    pub fn compute_window(&self, waiter_count: usize) -> Option<f32> {
+        self.is_congested.then(|| {
+            let demand = self.request_count + waiter_count as f32 * RATE_PERIOD_MS / BACKLOG_PERIOD_MS;
+            let factor = ((demand + 1.0) / (self.start_count + 1.0)).clamp(1.0, MAX_TARGET_FACTOR);
+            let duration_ms = self.base_duration_ms + factor * f32::from(QUEUE_DELAY_TARGET_MS);
+            1.0 + self.settle_count * duration_ms / RATE_PERIOD_MS
+        })
+    }
+
+    pub fn record_request(&mut self) {
+        self.request_count += 1.0;
+    }
+
+    pub fn record_start(&mut self) {
+        self.start_count += 1.0;
+        self.peak_start_count = self.peak_start_count.max(self.start_count);
+    }
+
+    pub fn record_failure(&mut self) {
+        self.failure_count += 1.0;
+    }
+
+    /// Records a payment that has settled after `duration_ms`, of which it has waited `delay_ms` in queues.
+    pub fn record_settle(&mut self, duration_ms: Option<u64>, delay_ms: u16) {
+        self.settle_count += 1.0;
+        // Under load the waits that no fulfill reports grow too, and would enlarge the window.
+        if let Some(duration_ms) = duration_ms.filter(|_| delay_ms <= QUEUE_DELAY_TARGET_MS / 2) {
+            let base_ms = duration_ms.saturating_sub(delay_ms.into()) as f32;
+            self.base_duration_ms += SAMPLE_WEIGHT * (base_ms - self.base_duration_ms);
+        }
+        self.record_sample(delay_ms > QUEUE_DELAY_TARGET_MS);
+    }
+
+    pub fn record_sample(&mut self, is_slow: bool) {
+        self.slow_share += SAMPLE_WEIGHT * (f32::from(is_slow) - self.slow_share);
+        self.is_congested |= self.slow_share > SLOW_SHARES[0];
+    }
+}
