@@ -39,7 +39,7 @@ impl Experiment {
         Ok(measurement)
     }
 
-    fn read_measurement(&self) -> anyhow::Result<Measurement> {
+    pub(super) fn read_measurement(&self) -> anyhow::Result<Measurement> {
         let (scenario, records) = read_run(&self.output_directory)?;
         let output = RunOutput::write_reports(&scenario, records, None, &self.output_directory)?;
         Ok(Measurement::new(Arc::new(scenario), output))

@@ -3,6 +3,7 @@
 mod busy_nodes;
 mod forwarder_failure;
 mod hub_failure;
+mod hub_restart;
 mod idle;
 mod link_latency;
 mod mass_close;
@@ -47,8 +48,10 @@ pub enum ExperimentKind {
     ForwarderFailure,
     /// Round trips per hop with a round trip of 50 ms per link.
     LinkLatency,
-    /// Raises the rate until the network saturates, then offers twice the peak goodput.
+    /// Finds the capacity, or takes it from RATE, and then offers twice and five times as much.
     Overload,
+    /// A hub with NODES (4000) peers is killed under load.
+    HubRestart,
     /// The mission at 1 s ticks, with long paths and slow, flapping and hung peers, while COUNT (all) nodes restart.
     RealisticLinks,
     /// One node sends 15,000 payments a second over COUNT (2) routes of five hops, and also forwards.
@@ -77,10 +80,10 @@ pub struct Experiment {
     pub count: Option<u32>,
     #[arg(long, value_name = "N", default_value_t = 1)]
     pub seed: u32,
-    /// Only write the scenario of `hub-failure` to the output directory, for a run on several machines.
+    /// Only write the scenario of `hub-failure` or `overload` to the output directory, for a run on several machines.
     #[arg(long, conflicts_with = "NetworkOptions")]
     pub export_scenario: bool,
-    /// Only compute the figures of `hub-failure`, from the output directory of `run` or `merge`.
+    /// Only compute the figures of `hub-failure` or `overload`, from the output directory of `run` or `merge`.
     #[arg(long, conflicts_with_all = ["export_scenario", "nodes", "rate", "duration_ms", "seed", "NetworkOptions"])]
     pub from_records: bool,
     #[command(flatten)]
@@ -102,12 +105,17 @@ type ExperimentResult<T = Measurement> = Result<T, TestnetError>;
 impl Experiment {
     /// Returns `None` with `export_scenario`.
     pub async fn execute(&self) -> ExperimentResult<Option<Measurement>> {
-        if (self.export_scenario || self.from_records) && !matches!(self.kind, ExperimentKind::HubFailure) {
-            let error = anyhow::anyhow!("--export-scenario and --from-records apply only to hub-failure");
+        let is_overload = matches!(self.kind, ExperimentKind::Overload);
+        if (self.export_scenario || self.from_records)
+            && !is_overload
+            && !matches!(self.kind, ExperimentKind::HubFailure)
+        {
+            let error = anyhow::anyhow!("--export-scenario and --from-records apply only to hub-failure and overload");
             return Err(TestnetError::InvalidInput(error));
         }
         if self.export_scenario {
-            self.create_run(self.build_hub_failure_scenario()?).scenario.write(&self.output_directory)?;
+            let scenario = if is_overload { self.build_overload_scenario() } else { self.build_hub_failure_scenario() };
+            self.create_run(scenario?).scenario.write(&self.output_directory)?;
             return Ok(None);
         }
         self.take_measurement().await.map(Some)
@@ -125,6 +133,7 @@ impl Experiment {
             ExperimentKind::ForwarderFailure => self.measure_forwarder_failure().await,
             ExperimentKind::LinkLatency => self.measure_link_latency().await,
             ExperimentKind::Overload => self.measure_overload().await,
+            ExperimentKind::HubRestart => self.measure_hub_restart().await,
             ExperimentKind::RealisticLinks => self.measure_realistic_links().await,
             ExperimentKind::BusySender => self.measure_busy_sender().await,
             ExperimentKind::BusyReceiver => self.measure_busy_receiver().await,
