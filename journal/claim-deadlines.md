@@ -94,6 +94,8 @@ The final code's million is in [testing](../docs/testing.md#result). Its five fa
 
 ## What remains
 
+[failover.md](failover.md) has the later work on slow links, false queues and the exposure limit.
+
 - The goal of 5 s. At 1 s ticks the margin and the sender's partial tick take 3.5 of the 8 s. By calculation, `claim_deadline_ms = 1000` would need a registration on every route that settles in over 1.2 s.
   An exact tick phase in the heartbeat would save one tick of the margin.
 - A payment that its receiver has registered settles for the sender only at the deadline, two ticks after the registration.

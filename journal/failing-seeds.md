@@ -18,4 +18,11 @@ to pay with its disk.
 A registration now confirms the settle of a plain lock only after its fulfill. Otherwise the payment shows its preimage, and stays `pending` until
 the peer or a close has the settle.
 
-Seeds 9119911, 9192980 and 9211035 failed only with a prototype of short expiries, which was not built. They were not diagnosed.
+Three more seeds failed only with a prototype of short expiries, which was not built. They reproduce on that prototype with a delta of 8 ticks and a window of 4 s.
+Each has a second process of one node, and none depends on the expiries, which only shifted the schedule.
+
+| seed | violation | cause |
+| --- | --- | --- |
+| 9119911 | A failed payment is unpaid | K345. Both processes generate the key `…-generated-1`. The first fails it, and the second pays |
+| 9192980 | Both legs or neither | K29. The first process accepts the incoming leg. The second lacks that invoice, and pays before it has rebuilt the incoming channel |
+| 9211035 | Both legs or neither | K29. The same, but the second process pays after the incoming leg has expired |

@@ -144,3 +144,18 @@ fn payments_before_the_first_round_trip_of_a_long_route_need_no_registration() {
     assert_promises(&mut world);
     assert_eq!(world.get_ledger_state().registrations().len(), 0);
 }
+
+#[test]
+fn slow_links_after_a_fast_first_hop_need_no_registration_once_a_payment_has_measured_them() {
+    let line: Vec<_> = (0..6).map(|node| [node, node + 1]).collect();
+    let mut world =
+        start_network(&line, |config| (config.ledger.tick_ms, config.ledger.dispute_window_ticks) = (25, 4000));
+    line[1..].iter().for_each(|nodes| replace_link(&mut world, *nodes, 500, None));
+    for _ in 0..10 {
+        start_payment(&mut world, [A, 6]);
+        world.run_for(3000);
+    }
+    assert_all_settle(&mut world, 10);
+    assert_promises(&mut world);
+    assert!(world.get_ledger_state().registrations().len() <= 1);
+}

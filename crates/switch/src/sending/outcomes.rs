@@ -91,7 +91,10 @@ impl Switch {
         {
             let timing = AttemptTiming { first_hop_ms: state.links.get(key.scid).get_round_trip_ms(), queue };
             router.record_fulfill(Timestamp(context.now().0), index, timing);
-            state.payments.route_delays.record_queue(context.now(), key.scid, added_at, queue);
+            let hop_count = state.payments.history().get(index).map_or(1, |record| record.hop_count);
+            let path_ms = u64::from(hop_count) * u64::from(timing.first_hop_ms);
+            let excess_ms = context.now().ms_since(added_at).saturating_sub(path_ms);
+            state.payments.route_delays.record_fulfill(context.now(), key.scid, excess_ms, queue);
         }
     }
 

@@ -67,9 +67,10 @@ pub(crate) struct DeadlineHistory {
 pub(crate) struct RouteDelays(BTreeMap<Scid, (u64, NodeTime)>);
 
 impl RouteDelays {
-    /// Records the `queue` that the fulfill of an HTLC from `added_at` reports. It counts only as far as the HTLC has waited.
-    pub fn record_queue(&mut self, now: NodeTime, scid: Scid, added_at: NodeTime, queue: RouteQueue) {
-        let delay_ms = u64::from(queue.delay_ms).min(now.ms_since(added_at)).min(MAX_QUEUE_MS);
+    /// Records a fulfill that has taken `excess_ms` longer than if every hop resembled the first. Its `queue` counts only
+    /// as far as that. The rest is the length of later hops, which does not grow, and so counts half.
+    pub fn record_fulfill(&mut self, now: NodeTime, scid: Scid, excess_ms: u64, queue: RouteQueue) {
+        let delay_ms = u64::from(queue.delay_ms).clamp(excess_ms / 2, excess_ms).min(MAX_QUEUE_MS);
         if delay_ms > self.get_queue_ms(now, scid) {
             self.0.insert(scid, (delay_ms, now));
         }
