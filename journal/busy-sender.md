@@ -63,5 +63,9 @@ The search was at first left on the driver because it must see the attempts in f
 that path again with all that it has learned since, and searches itself if the cost has risen by more than half a hop. Retries, probes and parts stay on the driver.
 **This has not been timed on a large graph.** The campaign's seeds with jobs exercise it.
 
+**The sender still misses its goal.** On a Zen 3 it settles 7,000 a second with a p99 of 60 ms, and its forwards then take 39 ms instead of 7. Offered 15,000, it settles 5,557, or 8,943 over
+eight channels, in a release build. Goodput thus falls past the limit. The likely cause, not profiled there: with 512 attempts waiting for jobs, the driver builds each further onion itself, for 170 µs.
+Such payments should wait instead. No idle machine with IFMA was available.
+
 Without IFMA the goal is out of reach on 8 cores. A payment's ten ladders and five public keys take 260 µs there, which at 15,000 a second is 3.9 cores. That leaves 55 µs for everything
 else in each hop, including the sender, the receiver and the load generator.

@@ -30,6 +30,7 @@ but the ring to the daemon holds 1 MiB. The driver then waits for several cycles
 That ring now has 8 MiB. With the first group of [changes to the serial path](serial-path.md), three alternating runs on an idle Zen 3 rose from 28,082, 26,443 and 28,334 to
 49,594, 49,301 and 53,013. A profile then showed the driver saturated at 21 µs for each forward, 5 of them in ladders. With one batch ahead, the workers presumably idled whenever a ring held
 only fulfills, and the driver helped with the next. Up to four batches now wait, and the driver verifies only when it has nothing else to do.
+With that, the second group and a release build, the rate is 71,400. The driver still decrypts, decodes, encodes and encrypts.
 
 ## The daemon
 

@@ -24,3 +24,34 @@ Zen 5. That of 11.2 µs and all rates are from an idle 32-core Zen 3, which lack
 
 With group 1 and [the AVX2 backend](vector-cryptography.md#avx2), alternating runs on six cores rose from 65,424, 56,037 and 53,566 forwards a second to 82,197, 84,436 and 93,916.
 LDK had 5,037, 4,017 and 4,720. The driver then took 11.2 µs on that machine.
+
+Group 2 was timed together with link-time optimization, with 200 payments in flight for each peer in place of 64, and with the splices, parts, prepayments and books that arrived meanwhile.
+The hub forwarded 99,097, 103,312 and 109,941 a second, which is 21 to 22 times LDK's rate. **The goals of 25 times and of 250,000 are missed.**
+
+## What stands in the way
+
+The driver is saturated at 9.2 µs for each forward. Its profile at 107,180 a second:
+
+| part | µs |
+| --- | ---: |
+| Copies, most likely of the onion into the record | 1.2 |
+| Look-ups and counters of HTLC records | 1.4 |
+| Admission | 1.1 |
+| Deadlines | 0.5 |
+| The kernel | 0.5 |
+| The allocator | 0.4 |
+| BLAKE3: circuit tags, replay tags and the HTLC set | 0.35 |
+| The rest, in which no function has 0.14 | 3.7 |
+
+- **25 times** needs 8 µs there, and about 43 µs in all on six cores without IFMA, where the ladders take 21. A record made of parts, which the WAL thread joins, would remove the largest copy.
+  Workers could also compute the replay tag and the incoming fingerprint, and free the acknowledged onions.
+- **250,000** needs 4 µs, which moving all of that away would not reach. It needs shards. A forward changes two channels, their shared reputation and the totals in one record, and recovery relies on
+  that. Shards by channel would need a record in each, and a rule for a crash between the two. That is a change of the protocol's model, and was not started.
+  The disk would also have to take about 500 MB a second.
+- The processor with IFMA was never idle, so its rate is unknown. Its workers need about a third of the time.
+
+## Wrong guesses
+
+- That the prefetches would remove the cost of the copies and of the first access to a record. The copies stayed at 1.2 µs, from 1.3, and look-ups fell only a little. Their own gain is not shown.
+- That grouped deadlines would be nearly free. They went from 0.67 to 0.53 µs.
+- That the number of look-ups mattered. Repeated ones hit the cache. The time is in the first access to each record in each of its three cycles.

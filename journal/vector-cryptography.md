@@ -38,7 +38,7 @@ Without IFMA, public keys took about 130 µs of a hop. On an idle Zen 3, with wa
 | --- | --- | --- |
 | Four ladders at once, in radix 2^25.5 | 88.6 µs against 111.1 for four with `aws-lc-rs`. Three lanes lose | yes, for full groups |
 | A table of 16 segments for each key, on `curve25519-dalek`'s public point operations | A verification took 28.1 µs against 37.6. We had expected 15: those operations are scalar, and an addition has nine multiplications | no |
-| The same table, with a point's four coordinates in the lanes, so that an addition has two multiplications | See [the manual](../docs/performance.md#cryptography) | yes |
+| The same table, with a point's four coordinates in the lanes, so that an addition has two multiplications | 15.5 µs against 35.1, in a release build | yes |
 | The eight-lane algorithm of the IFMA backend in two halves | Not built. It needs 670 multiplications of four lanes, against about 200 | no |
 
 ## Later changes for IFMA
@@ -63,6 +63,7 @@ No Rust library that we know has a multi-buffer X25519, or verification with a t
   mask register holds a constant, and there is no gather. `--example timing_leakage` is a dudect test. With 300,000 measurements for each of ten
   cases on the EPYC, the largest |t| was 3.1, against 52 for a variable-time control. Repeat both after a change of compiler.
   After the AVX2 backend and the division steps, 150,000 measurements for each of 20 cases gave at most 2.6, against 95 for the control, in the profile `quick` on a busy Zen 5.
-  In that build's assembly, the inversion and the AVX2 ladder jump only on their loop counters. The AVX2 verification takes variable time, and has only public inputs.
+  A release build on a Zen 3 gave at most 2.1 for AVX2, with 15,000 measurements, against 47. The IFMA code has not been tested in a release build since.
+  In the first build's assembly, the inversion and the AVX2 ladder jump only on their loop counters. The AVX2 verification takes variable time, and has only public inputs.
 
 `SABLEWIRE_CURVE_TEST_FACTOR=300 cargo test --release -p sablewire-curve` compares about 5 million X25519 results and 3 million signatures.
