@@ -119,6 +119,8 @@ pub enum AlertKind {
     SlotsHeld = 2,
     /// Slow HTLCs hold most of the liquidity that the channel offers without a price.
     LiquidityHeld = 3,
+    /// The channel lacks the balance for a forward that it has refused. That is no attack.
+    Depleted = 10,
 }
 
 /// The forwards to an alert's channel, from the start of the alert to its end.
@@ -155,7 +157,7 @@ impl AlertCounts {
     }
 }
 
-/// A possible jam of the outgoing channel `scid`.
+/// A possible jam, or the depletion, of the outgoing channel `scid`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct AttackAlert {
     pub scid: Scid,

@@ -104,6 +104,11 @@ impl Client {
         self.send_post(&format!("/v1/channels/{scid}/spliceout"), request, request.idempotency_key.is_some()).await
     }
 
+    /// Returns once the funds have arrived.
+    pub async fn rebalance_channels(&self, request: &RebalanceRequest) -> Result<RebalanceResult> {
+        self.send_post("/v1/rebalance", request, request.idempotency_key.is_some()).await
+    }
+
     /// Returns once the ledger has confirmed the transfer.
     pub async fn transfer_funds(&self, transfer: &Transfer) -> Result<Transfer> {
         self.send_post("/v1/transfers", transfer, transfer.idempotency_key.is_some()).await

@@ -18,6 +18,7 @@ export const ALERT_TITLES = {
   congestion: "Possible jam",
   failure_flood: "Flood of failing payments",
   slots_held: "Possible slow jam",
+  depleted: "No balance left",
   liquidity_held: "Liquidity held by slow payments",
 };
 const STATE_STYLES = { active: "good", "under alert": "bad", closed: "neutral" };
@@ -131,7 +132,8 @@ export const CHANNEL_LIST = {
 };
 
 export function buildPeerRows({ peers, alerts, channels }) {
-  const mainSources = new Set(alerts.filter((alert) => alert.is_active).map((alert) => alert.sources[0]?.peer));
+  const attacks = alerts.filter((alert) => alert.is_active && alert.kind !== "depleted");
+  const mainSources = new Set(attacks.map((alert) => alert.sources[0]?.peer));
   const channelsByPeer = Map.groupBy(channels, (channel) => channel.peer);
   const sumReputation = ({ reputation }) => reputation.incoming_fees_msat + reputation.outgoing_fees_msat;
   // This order breaks the ties of every column.

@@ -107,6 +107,11 @@ function createAlertCard(alert, channel, maxSourceCount) {
     createPeerName(alert.peer_alias, alert.peer),
     `, since ${formatTime(alert.started_at_ms)}`,
   ];
+  if (alert.kind === "depleted") {
+    const command = createElement("code", {}, `sablewire rebalance FROM_SCID ${alert.scid} AMOUNT_MSAT`);
+    const note = createNote(`It has refused ${formatCount(alert.refused_count, "forward")}. To refill it: `, command);
+    return createElement("article", { class: "alert" }, createElement("h2", {}, heading), note);
+  }
   return createElement(
     "article",
     { class: "alert" },

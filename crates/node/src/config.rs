@@ -278,6 +278,7 @@ impl NodeConfig {
                 switch.final_expiry_ticks.min(MAX_EXPIRY_TICKS)..=MAX_EXPIRY_TICKS,
             ),
             ("switch.max_stall_ticks", switch.get_detach_ticks(), 1..=MAX_COUNT),
+            ("switch.liquidity.max_fee_multiplier", switch.liquidity.max_fee_multiplier.into(), 1..=100),
             ("switch.history_limit", switch.history_limit as u64, 1..=MAX_COUNT),
             ("switch.result_batch_size", switch.result_batch_size as u64, 1..=4096),
             ("switch.max_paid_results_mib", switch.max_paid_results_mib.into(), 1..=MAX_COUNT),

@@ -9,6 +9,8 @@ use sablewire_proto::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use crate::liquidity::LiquidityConfig;
+
 pub(crate) const RETAINED_SETTLE_COUNT: usize = 512;
 const DEFAULT_DETACH_TICKS: u64 = 2016;
 /// A sixth of the default expiry. With ticks of 1 s it covers a burst of 150 payments on a link of 64 kbit/s.
@@ -76,6 +78,7 @@ pub struct SwitchConfig {
     /// A peer is new while its reputation is below that of this many typical forwards.
     pub new_peer_payment_count: u32,
     pub admission: AdmissionConfig,
+    pub liquidity: LiquidityConfig,
 }
 
 impl Default for SwitchConfig {
@@ -103,6 +106,7 @@ impl Default for SwitchConfig {
             new_peer_limits: PeerLimits::default(),
             new_peer_payment_count: 20,
             admission: AdmissionConfig::default(),
+            liquidity: LiquidityConfig::default(),
         }
     }
 }

@@ -131,6 +131,7 @@ impl Switch {
         };
         switch.apply_disk_state(disk_state);
         switch.wake_all_links();
+        switch.review_all_liquidity();
         Ok(switch)
     }
 
@@ -153,6 +154,7 @@ impl Switch {
         let previous = std::mem::replace(&mut self.context.config, config);
         self.state.apply_settings(&self.context, self.state.tick_ms());
         self.publish_channel_rules(&previous.channel_rules);
+        self.review_all_liquidity();
     }
 
     /// Returns false until the first heartbeat of this disk. The limit on an invoice's hold depends on that length.

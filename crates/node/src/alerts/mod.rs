@@ -2,6 +2,7 @@
 //!
 //! A peer that has stopped fills its channel like a jam. An alert therefore starts only once the peer has answered.
 
+mod depletion;
 mod file;
 mod incident;
 #[cfg(test)]
@@ -57,6 +58,7 @@ struct Suspicion {
 pub struct AttackDetector {
     windows: HashMap<Scid, Window>,
     suspicions: HashMap<Scid, Suspicion>,
+    depletions: HashMap<Scid, depletion::Depletion>,
     incidents: VecDeque<Incident>,
     slots_checked_at: Timestamp,
     last_reservation_event: Option<ReservationEvent>,
@@ -108,6 +110,7 @@ impl AttackDetector {
             },
             ..AlertCounts::default()
         };
+        self.record_depletion(scid, event);
         match reservation_event {
             Some(ReservationEvent::RequestFailed { forward_index }) if forward_index == event.index => {
                 self.add_to_incidents(scid, event, AlertCounts { forward_count: 0, ..counts });
@@ -232,6 +235,7 @@ impl AttackDetector {
             incident.usual_fee_rate = incident.usual_fee_rate.or_else(|| switch.estimate_fee_rate(incident.scid));
         }
         incidents.extend(self.count_unmatched_requests(now, switch));
+        incidents.extend(self.check_depletions(switch, now));
         for (scid, kind, incoming_scids) in switch.list_held_channels(MIN_HOLD_MS) {
             if !switch.was_peer_offline(scid, RESUMPTION_GRACE_MS) {
                 let counts = incoming_scids.into_iter().map(|scid| (scid, AlertCounts::default())).collect();
@@ -241,12 +245,12 @@ impl AttackDetector {
         incidents
     }
 
-    /// A flood is a separate incident from a jam.
+    /// A flood, a depletion and a jam are separate incidents.
     fn find_active_incident(&self, scid: Scid, kind: AlertKind, now: Timestamp) -> Option<usize> {
-        let is_flood = kind == AlertKind::FailureFlood;
-        self.incidents
-            .iter()
-            .position(|incident| incident.scid == scid && incident.is_flood() == is_flood && incident.is_active(now))
+        let classify = |kind| matches!(kind, AlertKind::FailureFlood | AlertKind::Depleted).then_some(kind);
+        self.incidents.iter().position(|incident| {
+            incident.scid == scid && classify(incident.kind) == classify(kind) && incident.is_active(now)
+        })
     }
 
     /// Extends the active incident of `update`'s channel, or adds `update`. Returns the incident if it is new or has a new kind.

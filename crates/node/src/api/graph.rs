@@ -40,10 +40,18 @@ impl Api {
     /// Searches on another thread, because a search of a large graph can take longer than many payments.
     pub(super) async fn quote_routes(&self, query: RouteQuoteQuery) -> ApiResult<RouteQuote> {
         let terms = self.read_quote_terms(query)?;
+        let quote = self.compute_quote(move |switch| Some(switch.prepare_quote(terms))).await?;
+        Ok(quote.expect("the job exists"))
+    }
+
+    pub(super) async fn compute_quote(
+        &self,
+        prepare_job: impl FnOnce(&sablewire_switch::Switch) -> Option<sablewire_switch::QuoteJob> + Send + 'static,
+    ) -> ApiResult<Option<RouteQuote>> {
         let permit = Arc::clone(&self.quote_permits).acquire_owned().await.map_err(convert_internal_error)?;
-        let job = self.scan_driver(move |driver| Ok(driver.switch.prepare_quote(terms))).await?;
+        let job = self.scan_driver(move |driver| Ok(prepare_job(&driver.switch))).await?;
         // The task outlives a client that disconnects, and so holds the permit.
-        let task = tokio::task::spawn_blocking(move || (job.compute_quote(), permit));
+        let task = tokio::task::spawn_blocking(move || (job.map(|job| job.compute_quote()), permit));
         Ok(task.await.map_err(convert_internal_error)?.0)
     }
 

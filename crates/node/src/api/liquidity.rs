@@ -18,7 +18,7 @@ impl Api {
         self.driver.call(move |driver| get_channel(&driver.switch, scid)).await
     }
 
-    async fn execute_splice(&self, nonce: u64, splice: Splice) -> ApiResult<()> {
+    pub(super) async fn execute_splice(&self, nonce: u64, splice: Splice) -> ApiResult<()> {
         let submit = move |switch: &mut Switch| Ok(switch.splice_channel(nonce, splice)?);
         match self.submit_transaction(nonce, submit).await? {
             Receipt::Spliced(applied) if applied == splice => Ok(()),

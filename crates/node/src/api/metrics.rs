@@ -116,9 +116,12 @@ impl Scrape {
         };
         encode_gauge("is_active", "1 if the channel can carry new HTLCs.", &|channel| channel.is_active.into())?;
         encode_gauge("is_confirmed", "0 if the channel's state may be stale.", &|channel| channel.is_confirmed.into())?;
-        encode_gauge("has_alert", "1 while an attack alert is active.", &|channel| {
-            self.alerts.iter().any(|alert| alert.is_active && alert.scid == channel.scid).into()
-        })?;
+        let has_alert = |channel: &ChannelView, is_depletion: bool| {
+            let mut alerts = self.alerts.iter().filter(|alert| alert.is_active && alert.scid == channel.scid);
+            alerts.any(|alert| (alert.kind == sablewire_api::AlertKind::Depleted) == is_depletion).into()
+        };
+        encode_gauge("has_alert", "1 while an attack alert is active.", &|channel| has_alert(channel, false))?;
+        encode_gauge("is_depleted", "1 while the alert depleted is active.", &|channel| has_alert(channel, true))?;
         encode_gauge("local_balance_msat", "This node's balance.", &|channel| channel.local_balance_msat.0)?;
         encode_gauge("remote_balance_msat", "The peer's balance.", &|channel| channel.remote_balance_msat.0)?;
         encode_gauge("in_flight_msat", "The amount in unresolved HTLCs.", &|channel| channel.in_flight_msat.0)?;

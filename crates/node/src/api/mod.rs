@@ -18,6 +18,7 @@ mod operations;
 mod payments;
 mod pipeline;
 mod quota;
+mod rebalance;
 mod request;
 mod response;
 mod router;

@@ -113,7 +113,7 @@ impl Api {
         DriverHandle::receive_reply(reply.await).await?
     }
 
-    async fn watch_payment(
+    pub(super) async fn watch_payment(
         &self,
         wait: bool,
         find_payment: impl FnOnce(&mut Driver) -> ApiResult<PaymentView> + Send + 'static,

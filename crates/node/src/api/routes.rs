@@ -113,6 +113,8 @@ fn list_channel_endpoints() -> Vec<Endpoint> {
             "Withdraws from a channel, and waits for the ledger.",
         )
         .serve_json(|api, (Path(scid), Body(request))| async move { api.splice_channel(scid, true, request).await }),
+        Route::post("/v1/rebalance", "rebalanceChannels", "Moves funds between two channels by the cheaper method.")
+            .serve_json(|api, Body(request)| async move { api.rebalance_channels(request).await }),
         Route::post("/v1/chanpolicy", "updatePolicy", "Changes fees and limits.")
             .serve_json(|api, Body(update)| async move { api.update_policy(update).await }),
         Route::post(

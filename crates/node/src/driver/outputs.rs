@@ -63,6 +63,14 @@ impl Driver {
 
     pub(super) fn publish_incident(&mut self, incident: &Incident) {
         let Some(alert) = self.describe_incident(incident) else { return };
+        if alert.kind == sablewire_api::AlertKind::Depleted {
+            let message = format!(
+                "channel {} lacks the balance for its forwards; refill it with rebalance or splicein",
+                alert.scid
+            );
+            tracing::warn!("{message}");
+            return self.publish_warning(&message);
+        }
         let sources: Vec<_> = alert.sources.iter().map(|source| source.peer.to_string()).collect();
         let (scid, peer, kind) = (alert.scid.0, alert.peer, serde_json::json!(alert.kind));
         tracing::warn!(scid, %peer, kind = kind.as_str(), ?sources, "possible attack");

@@ -72,6 +72,7 @@ define_commands! {
     // Operator commands.
     Init => init,
     Getinfo => getinfo,
+    Rebalance => rebalance,
     Splicein => splicein,
     Spliceout => spliceout,
     Transfer => transfer,

@@ -1,4 +1,4 @@
-//! `splicein` and `spliceout`.
+//! `splicein`, `spliceout`, `rebalance`, and the alert on a depleted channel.
 
 use std::fs;
 
@@ -58,4 +58,69 @@ fn refused_splice_moves_nothing() {
     let (status, text) = post_splice(&network.alice, scid, "spliceout", 1, "key");
     assert!(status == 409 && text.contains("the peer of channel"), "{status} {text}");
     assert_eq!(network.get_balance_before_ledger_fees(&network.alice), account_msat);
+}
+
+fn get_local_balance(node: &Node, scid: u64) -> u64 {
+    let channels = node.get("/v1/channels");
+    let channel = channels.as_array().unwrap().iter().find(|channel| channel["scid"] == scid).unwrap();
+    get_integer(channel, "/local_balance_msat")
+}
+
+#[test]
+fn rebalance_takes_the_cheaper_method_within_its_limit() {
+    let network = Network::start();
+    let (alice, from_scid) = (&network.alice, network.scids[0]);
+    let request = json!({"peer": alice.node_id, "capacity_msat": CAPACITY_MSAT});
+    let to_scid = get_integer(&network.carol.post("/v1/channels", request), "/scid");
+    network.nodes().into_iter().for_each(|node| node.wait_for_channels(2));
+    let [from_text, to_text] = [from_scid, to_scid].map(|scid| scid.to_string());
+    let build_arguments =
+        |options: &[&'static str]| [&["rebalance", &*from_text, &*to_text, "1000000"], options].concat();
+    let (balance_msat, account_msat) =
+        (get_local_balance(alice, from_scid), alice.get("/v1/getinfo")["account"].clone());
+
+    // The two forwarders charge 2,200 msat.
+    let arguments = build_arguments(&["--fee-limit-msat", "1999"]);
+    assert_command_fails(&alice.directory, &arguments, 2, "splices cost 2000 msat, and no circular route");
+    for _ in 0..2 {
+        let result = alice.run_json_command(&build_arguments(&["--idempotency-key", "first"]));
+        assert_eq!((&result["method"], &result["fee_msat"]), (&json!("splice"), &json!(2000)));
+    }
+    assert_eq!([from_scid, to_scid].map(|scid| get_local_balance(alice, scid)), [balance_msat - 1_002_000, 1_000_000]);
+    assert_eq!(alice.get("/v1/getinfo")["account"]["balance_msat"], account_msat["balance_msat"]);
+
+    for node in [&network.bob, &network.carol] {
+        node.post("/v1/chanpolicy", json!({"base_fee_msat": 0}));
+    }
+    wait_until("the graph has the lower fees", || {
+        [network.scids[1], to_scid]
+            .iter()
+            .all(|scid| alice.get(&format!("/v1/graph/channels/{scid}")).to_string().contains(r#""base_fee_msat":0"#))
+    });
+    for key in ["second", "second", "first"] {
+        let result = alice.run_json_command(&build_arguments(&["--idempotency-key", key]));
+        let expected = if key == "first" { (json!("splice"), 2000) } else { (json!("circular"), 202) };
+        assert_eq!((result["method"].clone(), get_integer(&result, "/fee_msat")), expected);
+    }
+    network.wait_until_drained();
+    assert_eq!([from_scid, to_scid].map(|scid| get_local_balance(alice, scid)), [balance_msat - 2_002_202, 2_000_000]);
+}
+
+#[test]
+fn depleted_channel_raises_an_alert() {
+    let network = Network::start();
+    let (bob, scid) = (&network.bob, network.scids[1]);
+    assert_eq!(post_splice(bob, scid, "spliceout", get_local_balance(bob, scid) - 1_500_000, "key").0, 200);
+    network.pay(1_000_000);
+    network.wait_until_drained();
+    assert_eq!(bob.get("/v1/alerts"), json!([]));
+    let invoice = network.carol.post("/v1/invoices", json!({"amount_msat": 1_000_000}));
+    let request = json!({"invoice": invoice["invoice"], "route": [bob.node_id, network.carol.node_id]});
+    assert_eq!(network.alice.post("/v1/payments", request)["status"], "failed");
+    wait_until("the alert starts", || bob.get("/v1/alerts") != json!([]));
+    let alert = &bob.get("/v1/alerts")[0];
+    assert_eq!(
+        [&alert["kind"], &alert["scid"], &alert["refused_count"]],
+        [&json!("depleted"), &json!(scid), &json!(1)]
+    );
 }

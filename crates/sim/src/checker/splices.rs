@@ -107,8 +107,11 @@ impl Checker {
                 }
             }
             let totals = ledger.get_channel(scid).expect("the channel is in the genesis").splices;
+            let applied_sums = [totals.deposited, totals.withdrawn].map(|amounts| amounts[side.index()]);
+            let has_refills = world.config.switch.liquidity.automatic_rebalance
+                && (0..2).all(|index| sums[index] <= applied_sums[index]);
             ensure!(
-                sums == [totals.deposited, totals.withdrawn].map(|amounts| amounts[side.index()]),
+                sums == applied_sums || has_refills,
                 "one splice per request",
                 "the requests of node {node} for channel {scid} sum to {sums:?}, and the ledger has {totals:?}"
             );

@@ -544,7 +544,7 @@ impl Checker {
                         && (self.has_long_outage || self.delayed_rebuild_scids.contains(scid))
                         && !self.is_knowingly_behind(world, node, *scid))
             }
-            Alert::TransactionRejected { .. } => true,
+            Alert::TransactionRejected { .. } | Alert::RefillFailed { .. } => true,
         };
         ensure!(is_justified, "no unjustified close or alert", "node {node} reports that {alert}");
         Ok(())

@@ -31,6 +31,7 @@ mod late_settles;
 mod ledger_commands;
 mod ledger_data_loss;
 mod ledger_outages;
+mod liquidity;
 mod lost_keys;
 mod lost_notices;
 mod mass_events;

@@ -38,6 +38,16 @@ impl Switch {
             ..ForwardEvent::new(status, key.scid, upfront_fee.unwrap_or_default(), incoming.received_at)
         };
         complete(&mut event);
+        if let Some((scid, amount)) = outgoing.filter(|_| status == ForwardStatus::Settled) {
+            let (amounts, transaction_fee) = ([amount, event.success_fee_msat], self.ledger.transaction_fee());
+            self.state.liquidity.record_forward(
+                &mut self.context,
+                &self.state.links,
+                [key.scid, scid],
+                amounts,
+                transaction_fee,
+            );
+        }
         let accounting = &mut self.state.accounting;
         if let Some(failed_event) = incoming.failed_event.clone() {
             circuits.update_incoming(key, |incoming| incoming.failed_event = None);

@@ -91,7 +91,8 @@ impl Switch {
         purpose: Purpose,
         operation: Operation,
     ) -> Result<(), CommandError> {
-        let is_pending = self.submissions.has_nonce(nonce);
+        let is_pending = self.submissions.has_nonce(nonce)
+            || self.state.links.iter().filter_map(Link::get_withdrawal_request).any(|(other, _)| *other == nonce);
         if !self.ledger.is_subscribed() && !is_pending {
             return Err(CommandError::Unavailable("the ledger is unreachable".into()));
         }

@@ -26,10 +26,7 @@ impl Switch {
         let Splice { scid, amount, is_withdrawal } = splice;
         validate_amount("amount_msat", amount)?;
         self.find_link(scid)?;
-        if self.state.links.iter().filter_map(|link| link.get_withdrawal_request()).any(|(other, _)| *other == nonce) {
-            self.context.outbox.discard_rejection(nonce);
-            Ok(())
-        } else if is_withdrawal {
+        if is_withdrawal {
             // The balance need not cover the repeat of an applied withdrawal.
             self.submit_for_operator(nonce, Purpose::WithdrawalQuery { nonce, scid, amount }, Operation::QueryReceipt)
         } else {
@@ -37,10 +34,20 @@ impl Switch {
         }
     }
 
+    /// Asks whether the ledger has applied a transaction with `nonce`. An [`Output::Receipt`] follows, which is
+    /// [`Receipt::Applied`] if it has not.
+    pub fn query_receipt(&mut self, nonce: u64) -> Result<(), CommandError> {
+        self.submit_for_operator(nonce, Purpose::Command { nonce }, Operation::QueryReceipt)
+    }
+
+    pub fn get_transaction_fee(&self) -> Msat {
+        self.ledger.transaction_fee()
+    }
+
     /// Asks the peer's consent, unless `receipt` shows that the ledger has already applied `nonce`.
     pub(crate) fn continue_withdrawal(&mut self, nonce: u64, scid: Scid, amount: Msat, receipt: Receipt) {
         if let Receipt::Spliced(_) = receipt {
-            return self.context.outbox.push_durable(Output::Receipt { nonce, receipt });
+            return self.report_receipt(nonce, receipt);
         }
         // The withdrawal names the newest proof, which must have the staged changes.
         self.sign_updates(scid);
@@ -149,7 +156,14 @@ impl Switch {
     /// Reports `reason`, unless the ledger's `receipt` shows that it has applied `nonce`.
     pub(crate) fn reject_withdrawal(&mut self, nonce: u64, reason: String, receipt: Receipt) {
         let receipt = if let Receipt::Spliced(_) = receipt { receipt } else { Receipt::Rejected(reason) };
-        self.context.outbox.push_durable(Output::Receipt { nonce, receipt });
+        self.report_receipt(nonce, receipt);
+    }
+
+    /// Passes the result of a command to its author, which is the operator or an automatic refill.
+    pub(crate) fn report_receipt(&mut self, nonce: u64, receipt: Receipt) {
+        if !self.handle_refill_receipt(nonce, &receipt) {
+            self.context.outbox.push_durable(Output::Receipt { nonce, receipt });
+        }
     }
 
     /// Ends what has expired by `tick`. The ledger has listed every splice through that tick.
@@ -171,8 +185,13 @@ impl Switch {
         let (totals, peer_index) = (link.info().record.splices, link.info().side.opposite().index());
         if !totals.is_successor_of(&previous) {
             // The ledger's operator has accepted the loss of a splice, so the proofs may be unfunded.
-            self.freeze_link(scid, CloseReason::OperatorRequest);
-        } else if let Session::Reestablishing { .. } = link.session() {
+            return self.freeze_link(scid, CloseReason::OperatorRequest);
+        }
+        let [deposited, withdrawn] = [(totals.deposited, previous.deposited), (totals.withdrawn, previous.withdrawn)]
+            .map(|(current, previous)| current[1 - peer_index] - previous[1 - peer_index]);
+        self.record_spliced_funds(scid, deposited, withdrawn);
+        let link = self.state.links.get(scid);
+        if let Session::Reestablishing { .. } = link.session() {
             self.disconnect_peer(scid, "a splice has outdated the reestablish message");
         } else if totals.deposited[peer_index] != previous.deposited[peer_index] {
             link.send_splice_message(&mut self.context, SpliceMessage::DepositsSeen(totals.deposited[peer_index]));

@@ -162,7 +162,7 @@ impl Switch {
                 if let Receipt::Transferred { payee, amount } = receipt {
                     self.state.accounting.books.record_transfer(payee, amount);
                 }
-                self.context.outbox.push_durable(Output::Receipt { nonce, receipt })
+                self.report_receipt(nonce, receipt)
             }
             (Purpose::WithdrawalQuery { scid, amount, .. }, _, receipt) => {
                 self.continue_withdrawal(nonce, scid, amount, receipt)

@@ -76,6 +76,10 @@ pub enum Alert {
         "the ledger rejected the transaction {transaction}: {reason}; the node retries it; if the balance is the cause, fund the ledger account with a transfer or the payout of a channel"
     )]
     TransactionRejected { transaction: String, reason: String },
+    #[error(
+        "the ledger rejected the automatic deposit into channel {scid}; its {amount} msat stay in the ledger account"
+    )]
+    RefillFailed { scid: Scid, amount: sablewire_proto::Msat },
 }
 
 /// The number of a WAL record in the life of a node's disk. It starts at 1, and continues across snapshots and restarts.

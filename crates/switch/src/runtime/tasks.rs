@@ -40,6 +40,7 @@ impl Switch {
                 Task::QueryDetached(scid) => self.query_detached_htlcs(scid),
                 Task::Submission { nonce } => self.submissions.send_transaction(context, nonce),
                 Task::EndTakeoverGrace => self.end_takeover_grace(),
+                Task::ReviewLiquidity => self.review_liquidity(),
                 Task::FinishRecovery => self.finish_recovery(),
             }
         }

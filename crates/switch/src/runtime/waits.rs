@@ -26,6 +26,7 @@ pub(crate) enum Task {
     QueryDetached(Scid),
     Submission { nonce: u64 },
     FinishRecovery,
+    ReviewLiquidity,
     EndTakeoverGrace,
 }
 

@@ -51,6 +51,38 @@ impl Switch {
     }
 }
 
+impl Switch {
+    /// Prepares the quote of a payment of `amount` to this node that leaves by `first_scid`, as far as the peer of `last_scid`.
+    /// Returns `None` if the last hop exceeds `fee_limit`, or a forwarder could choose a parallel channel.
+    pub fn prepare_circular_quote(
+        &self,
+        first_scid: Scid,
+        last_scid: Scid,
+        amount: Msat,
+        fee_limit: Msat,
+    ) -> Option<QuoteJob> {
+        let links = &self.state.links;
+        let (first, last) = (links.find(first_scid)?, links.find(last_scid)?);
+        let count_channels =
+            |peer| links.list_peer_scids(&peer).iter().filter(|scid| !links.get(**scid).is_frozen()).count();
+        if [first.peer(), last.peer()].map(count_channels) != [1, 1] || last.channel().remote_balance() < amount {
+            return None;
+        }
+        let (fee, upfront_fee) =
+            (last.peer_policy().compute_success_fee(amount), last.peer_policy().compute_upfront_fee(amount, 0));
+        let mut job = self.prepare_quote(QuoteTerms {
+            receiver: last.peer(),
+            amount: Some(amount + fee).filter(|amount| *amount <= sablewire_proto::MAX_AMOUNT)?,
+            hold_ms: 0,
+            lock_kind: LockKind::Attempt,
+            fee_limit: Some(fee_limit.checked_sub(fee + upfront_fee)?),
+            max_part_count: 1,
+        });
+        job.first_hops.retain(|scid, _| *scid == first_scid);
+        Some(job)
+    }
+}
+
 impl QuoteJob {
     pub fn compute_quote(mut self) -> RouteQuote {
         let QuoteTerms { receiver, amount, lock_kind, fee_limit, max_part_count, .. } = self.terms;

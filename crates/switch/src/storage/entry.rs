@@ -14,6 +14,7 @@ use crate::{
     channel::{LinkEvent, LinkInfo},
     forwarding::{Fingerprint, HtlcKey, IncomingDelta, IncomingHtlc, OutgoingDelta, OutgoingHtlc},
     ledger::{OwnershipRecord, ReceivedSettlesRecord, SignedCheckpoint},
+    liquidity::LiquidityEntry,
     policy::{AdmissionEvent, ReplayTag},
     receiving::{InvoiceExtension, InvoiceParts, InvoiceRecord},
     recovery::{FirstGrant, RecoveryRecord},
@@ -131,4 +132,5 @@ pub(crate) enum Entry<'a> {
     /// An encoded `Movement`.
     Movement(Cow<'a, [u8]>) = 66,
     Movements(Box<MovementManifest>) = 67,
+    Liquidity(LiquidityEntry) = 80,
 }

@@ -16,6 +16,7 @@ use crate::{
     channel::{LinkInfo, LinkTable},
     forwarding::{CircuitMap, Extent, HtlcKey, HtlcRef, Successor},
     ledger::{LedgerCheckpoint, NodeOwnership, ReceivedSettles},
+    liquidity::LiquidityTable,
     policy::AdmissionControl,
     receiving::{InvoiceRecord, InvoiceRegistry, InvoiceState},
     recovery::{Recovery, ResultIndex},
@@ -38,6 +39,7 @@ pub(crate) struct State {
     pub ownership: NodeOwnership,
     pub ledger_checkpoint: LedgerCheckpoint,
     pub received_settles: ReceivedSettles,
+    pub liquidity: LiquidityTable,
     settings: Option<Settings>,
     /// `None` until a ledger has answered, so that a mistyped `network_id` can be corrected.
     network_id: Option<NodeId>,
@@ -78,6 +80,7 @@ impl State {
             ownership: NodeOwnership::default(),
             ledger_checkpoint: LedgerCheckpoint::default(),
             received_settles: ReceivedSettles::default(),
+            liquidity: LiquidityTable::default(),
             settings: None,
             network_id: None,
             tick_origin: None,
@@ -210,6 +213,7 @@ impl State {
             || self.ledger_checkpoint.has_changes()
             || self.received_settles.has_changes()
             || self.accounting.books.has_changes()
+            || self.liquidity.has_changes()
             || self.are_settings_changed
             || *self.accounting.totals() != self.saved_totals
     }
@@ -277,6 +281,7 @@ impl State {
         payments.history().list_live().flat_map(list_payment_entries).for_each(&mut write);
         self.own_settles.iter().for_each(|(key, settle)| write(Entry::OwnSettle(*key, Some(Borrowed(settle)))));
         payments.paid_invoices().iter().for_each(|invoice| write(Entry::PaidInvoice(*invoice)));
+        self.liquidity.list_snapshot_entries().for_each(|entry| write(Entry::Liquidity(entry)));
         write(Entry::Ownership(Borrowed(self.ownership.record())));
         write(Entry::DiskTokens(self.ownership.disk_tokens.get_pair()));
         if let Some(statement) = self.ledger_checkpoint.get_statement() {
@@ -336,6 +341,7 @@ impl State {
             write(Entry::LedgerCheckpoint(Borrowed(statement)));
         }
         self.received_settles.take_change().into_iter().for_each(|record| write(Entry::ReceivedSettles(record)));
+        self.liquidity.drain_changes(|entry| write(Entry::Liquidity(entry)));
         let (is_record_changed, fingerprints) = self.recovery.take_changes();
         if is_record_changed {
             write(Entry::Recovery(Borrowed(self.recovery.record())));
@@ -451,6 +457,7 @@ impl State {
             Entry::DiskTokens(pair) => self.ownership.disk_tokens.restore_pair(pair),
             Entry::LedgerCheckpoint(statement) => self.ledger_checkpoint.set_statement(&statement, false),
             Entry::ReceivedSettles(record) => self.received_settles.restore_record(record),
+            Entry::Liquidity(entry) => self.liquidity.restore_entry(entry),
             Entry::DurableSequence(_) => {}
         }
         Ok(())

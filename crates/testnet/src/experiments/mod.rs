@@ -8,6 +8,7 @@ mod idle;
 mod link_latency;
 mod mass_close;
 mod mass_expiry;
+mod one_way_traffic;
 mod overload;
 mod random_faults;
 mod realistic_links;
@@ -58,6 +59,8 @@ pub enum ExperimentKind {
     BusySender,
     /// One node receives 20,000 payments a second from COUNT (8) peers, and also forwards.
     BusyReceiver,
+    /// Forwarders with funds for COUNT (1000) payments, with and without automatic liquidity management, and under attacks on it.
+    OneWayTraffic,
 }
 
 /// Every default is the experiment's full size.
@@ -136,6 +139,7 @@ impl Experiment {
             ExperimentKind::HubRestart => self.measure_hub_restart().await,
             ExperimentKind::RealisticLinks => self.measure_realistic_links().await,
             ExperimentKind::BusySender => self.measure_busy_sender().await,
+            ExperimentKind::OneWayTraffic => self.measure_one_way_traffic().await,
             ExperimentKind::BusyReceiver => self.measure_busy_receiver().await,
         }
     }

@@ -7,7 +7,7 @@ use crate::{
     stderr::print_warning,
 };
 
-/// Lists the newest possible attacks: one row for each jammed channel and incoming peer.
+/// Lists the newest possible attacks and depleted channels: one row for each such channel and incoming peer.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]

@@ -30,6 +30,7 @@ pub mod openchannel;
 pub mod pay;
 pub mod paymentstatus;
 pub mod queryroutes;
+pub mod rebalance;
 pub mod reputation;
 pub mod restore;
 pub mod settleinvoice;
