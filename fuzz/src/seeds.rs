@@ -232,7 +232,8 @@ fn add_storage_seeds(add_seed: AddSeed) {
     add_seed("wal", &[files.concat()]);
 
     let directory = Arc::new(MemoryDirectory::default());
-    let record = NewRecord { index: 1, keys: vec![b"key".into()], times: Default::default(), value: vec![7] };
+    let record =
+        NewRecord { index: 1, keys: vec![b"key".into()], sequence: Some(1), times: Default::default(), value: vec![7] };
     _ = Archive::new(directory.clone(), "archive".into()).start_batch(vec![record]).run();
     let (_, file) = directory.list_files().pop_first().unwrap();
     let (records, keys) = (file[..21].to_vec(), file[21..37].to_vec());
