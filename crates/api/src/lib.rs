@@ -14,6 +14,7 @@ mod payments;
 mod requests;
 mod standby;
 mod trace;
+mod watchtower;
 
 pub use error::*;
 pub use feeds::*;
@@ -30,3 +31,4 @@ pub use requests::*;
 pub use sablewire_admission::Bucket;
 pub use standby::*;
 pub use trace::*;
+pub use watchtower::*;

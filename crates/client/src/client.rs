@@ -277,6 +277,10 @@ impl Client {
         self.download(&append_query("/v1/movements.csv", query)).await
     }
 
+    pub async fn get_watchtower_responses(&self) -> Result<WatchtowerResponses> {
+        self.get("/v1/watchtower").await
+    }
+
     pub async fn download_backup(&self) -> Result<Download> {
         self.download("/v1/backup").await
     }

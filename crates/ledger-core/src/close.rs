@@ -30,8 +30,11 @@ impl LedgerState {
     ) {
         let dispute_end = self.tick.saturating_add(self.parameters.dispute_window_ticks);
         let (channel, side) = self.get_checked_channel(author, scid);
+        let mut tower_proof = None;
         if let ChannelStatus::Closing { has_submitted, .. } = &mut channel.status {
-            has_submitted[side.index()] = true;
+            if !std::mem::replace(&mut has_submitted[side.index()], true) {
+                tower_proof = self.take_watchtower_proof(scid, side, evidence);
+            }
             self.transaction_counts.dispute_response += 1;
         } else {
             let has_submitted = Side::BOTH.map(|submitter| submitter == side);
@@ -64,6 +67,9 @@ impl LedgerState {
         final_state.released_ids = incoming.release.body.htlc_ids.clone();
         final_state.received_release_rank = stored[side.index()].release.body.rank();
         final_state.received_sequence = incoming.sequence();
+        if let Some(proof) = tower_proof {
+            stored[side.opposite().index()].proof = proof;
+        }
     }
 
     /// Returns `None` unless the channel `scid` is closed and `node_id` is one of its ends.

@@ -53,6 +53,9 @@ pub(crate) fn compute_weight(operation: &Operation) -> u64 {
             let update_count = recent_updates.settles.len() + recent_updates.upfront_fees.len();
             16 + (counts.sum::<usize>() + update_count) as u64 / 16
         }
+        Operation::WatchtowerResponse { evidence, .. } => {
+            16 + (evidence.proof.htlcs.len() + evidence.release.body.htlc_ids.len()) as u64 / 16
+        }
         Operation::SetChannelRules(rules) => 4 + rules.allowed_peers.as_ref().map_or(0, Vec::len) as u64 / 16,
         _ => 4,
     }

@@ -117,9 +117,12 @@ impl LedgerState {
         Ok((channel, side.ok_or_else(|| format!("author {author} is not a party of channel {scid}"))?))
     }
 
-    /// Whether `transaction` is a side's first evidence in a dispute, for which the initiator has prepaid.
+    /// Whether `transaction` is evidence for a side that has not responded in a dispute. The initiator has prepaid that.
     pub(crate) fn is_dispute_response(&self, transaction: &Transaction) -> bool {
-        let Operation::ForceClose { scid, .. } = transaction.operation else { return false };
+        let (Operation::ForceClose { scid, .. } | Operation::WatchtowerResponse { scid, .. }) = transaction.operation
+        else {
+            return false;
+        };
         self.find_own_channel(&transaction.author, scid).is_ok_and(|(channel, side)| {
             matches!(channel.status, ChannelStatus::Closing { has_submitted, .. } if !has_submitted[side.index()])
         })
@@ -205,6 +208,9 @@ impl LedgerState {
                         }
                     }
                 }
+            }
+            Operation::WatchtowerResponse { scid, evidence } => {
+                self.check_watchtower_response(author, *scid, evidence, tick)
             }
             Operation::RegisterPreimages(claims) => {
                 if claims.len() > MAX_CLAIM_COUNT {
@@ -475,6 +481,10 @@ impl LedgerState {
             Operation::Withdraw(consent) => {
                 self.apply_withdrawal(transaction, &consent.body);
                 Some(consent.body.withdrawal.scid)
+            }
+            Operation::WatchtowerResponse { scid, evidence } => {
+                self.record_watchtower_response(&author, *scid, evidence);
+                None
             }
             Operation::QueryReceipt => None,
             Operation::SetChannelRules(rules) => {

@@ -52,7 +52,7 @@ impl LedgerState {
         let scid = match &transaction.operation {
             Operation::SettleLateInChannel { settle, .. } => settle.scid,
             Operation::CooperativeClose { agreement, .. } => agreement.scid,
-            Operation::ForceClose { scid, .. } => *scid,
+            Operation::ForceClose { scid, .. } | Operation::WatchtowerResponse { scid, .. } => *scid,
             Operation::Withdraw(consent) => consent.body.withdrawal.scid,
             Operation::OpenChannel { .. }
             | Operation::Deposit { .. }
@@ -104,6 +104,12 @@ impl Verification {
                     if !agreement.is_signed_by(signer, &signatures[side.index()], keyring, network_id) =>
                 {
                     return Err(format!("invalid close signature of node {signer} for channel {}", agreement.scid));
+                }
+                Operation::WatchtowerResponse { scid, evidence }
+                    if !evidence.to_channel_evidence(*author_side)[side.index()]
+                        .is_valid(*scid, side, nodes, keyring, network_id) =>
+                {
+                    return Err(format!("invalid evidence of node {peer} for channel {scid}"));
                 }
                 Operation::ForceClose { scid, evidence, .. }
                     if !evidence[side.index()].is_valid(*scid, side, nodes, keyring, network_id) =>

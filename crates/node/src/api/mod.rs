@@ -27,6 +27,7 @@ mod socket;
 mod standby;
 #[cfg(test)]
 mod tests;
+mod watchtower;
 
 use std::{
     convert::Infallible,

@@ -125,6 +125,8 @@ fn list_channel_endpoints() -> Vec<Endpoint> {
         .serve_json(|api, Body(transfer)| async move { api.transfer_funds(transfer).await }),
         Route::get("/v1/htlcs", "listHtlcs", "The pending HTLCs.")
             .serve_json(|api, Query(query)| async move { api.list_htlcs(query).await }),
+        Route::get("/v1/watchtower", "getWatchtowerResponses", "What a watchtower submits if a peer force-closes.")
+            .serve_json(|api, ()| async move { api.get_watchtower_responses().await }),
         Route::get("/v1/admission", "getAdmission", "Bucket usage and reputation.")
             .serve_json(|api, ()| async move { api.get_admission().await }),
         Route::get("/v1/alerts", "listAlerts", "Possible attacks, newest first.")

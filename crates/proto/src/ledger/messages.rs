@@ -3,7 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::{Acquisition, ChannelRecord, DiskToken, DiskTokenPair, NodeGrant, StandbyEvent, StandbyRequest};
+use super::{
+    Acquisition, ChannelRecord, DiskToken, DiskTokenPair, NodeGrant, PeerEvidence, StandbyEvent, StandbyRequest,
+};
 use crate::{
     CircuitTag, HtlcId, InstanceId, LockHash, Msat, NodeId, Scid, Side, Signature, Tick, Timestamp,
     crypto::Signable,
@@ -206,6 +208,12 @@ pub enum Operation {
     Withdraw(Box<Signed<WithdrawalConsent>>) = 21,
     /// Has no effect, and so only returns the receipt of an earlier transaction with its nonce.
     QueryReceipt = 22,
+    /// Stands in for the author's evidence in a dispute, until the author submits that. A watchtower holds it signed, and
+    /// anybody may submit it.
+    WatchtowerResponse {
+        scid: Scid,
+        evidence: Box<PeerEvidence>,
+    } = 30,
 }
 
 /// The settle of an HTLC through the ledger.

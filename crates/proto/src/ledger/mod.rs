@@ -8,6 +8,7 @@ mod messages;
 mod parameters;
 mod standby;
 mod status;
+mod watchtower;
 
 pub use channel_record::ChannelRecord;
 pub use checkpoint::{Checkpoint, CheckpointStatement};
@@ -17,3 +18,4 @@ pub use messages::*;
 pub use parameters::{GenesisError, LedgerParameters, SHORT_DISPUTE_WINDOW_TICKS, compute_outage_tolerance_ticks};
 pub use standby::{DiskClaim, Member, SessionId, StandbyEvent, StandbyRecord, StandbyRequest, Succession};
 pub use status::{AccountRecord, TransactionCounts};
+pub use watchtower::PeerEvidence;

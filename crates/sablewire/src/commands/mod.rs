@@ -20,6 +20,7 @@ mod operator;
 mod relay;
 mod run;
 mod simulate;
+mod watchtower;
 
 use operator::*;
 
@@ -68,6 +69,7 @@ define_commands! {
     Node => node,
     Host => host,
     Relay => relay,
+    Watchtower => watchtower,
 
     // Operator commands.
     Init => init,

@@ -51,3 +51,4 @@ mod standby;
 mod testbed;
 mod transfers;
 mod trunks;
+mod watchtower;

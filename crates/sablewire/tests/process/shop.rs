@@ -133,6 +133,9 @@ fn python_example_shop_sees_each_settlement_once_through_crashes_and_a_takeover(
 
     let mut result_counts = BTreeMap::<_, usize>::new();
     for payment in runtime.block_on(load).unwrap() {
+        if payment.failure_reason.is_some() && payment.index.is_multiple_of(20) {
+            println!("{}", serde_json::json!(payment));
+        }
         *result_counts.entry(payment.failure_reason.unwrap_or("settled".into())).or_default() += 1;
     }
     assert_eq!(result_counts, BTreeMap::from([("settled".into(), order_count)]));

@@ -68,4 +68,5 @@ mod support;
 mod swaps;
 mod unsynced_acceptances;
 mod wal;
+mod watchtower;
 mod withheld_settles;

@@ -10,6 +10,7 @@ mod signing;
 mod slow_peers;
 mod splice;
 mod stalled_connections;
+mod watchtower;
 
 pub(crate) use link::*;
 pub(crate) use stalled_connections::ConnectionStall;

@@ -73,7 +73,7 @@ fn count_claims(request: &LedgerRequest) -> Option<usize> {
 fn estimate_duration_us(request: &LedgerRequest) -> u32 {
     let duration_us = match (request, find_operation(request)) {
         (_, Some(Operation::RegisterPreimages(claims))) => 4 + claims.len(),
-        (_, Some(Operation::ForceClose { .. })) => 256,
+        (_, Some(Operation::ForceClose { .. } | Operation::WatchtowerResponse { .. })) => 256,
         (_, Some(_)) => 16,
         (LedgerRequest::QueryRegistry { locks, .. }, _) => 16 + locks.len(),
         (LedgerRequest::QueryPayout { lock_hashes, .. }, _) => 16 + lock_hashes.len(),

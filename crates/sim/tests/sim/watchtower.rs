@@ -1,0 +1,127 @@
+//! A peer closes with old evidence while the node is away beyond the dispute window.
+
+use sablewire_api::HoldAction::{Fail, Settle, Wait};
+use sablewire_proto::{
+    Msat,
+    ledger::{ChannelStatus, Operation},
+    proof::{DirectionEvidence, Signed},
+};
+use sablewire_scenario::FaultAction::{Kill, StaleDisk};
+use sablewire_sim::{
+    World,
+    campaign::{
+        cheater::submit_force_close,
+        watchtower::{Responses, copy_responses, submit_response},
+    },
+};
+
+use crate::support::*;
+
+/// B pays A `payment_count` times. Returns A's responses after each payment.
+fn pay_watched_node(world: &mut World, payment_count: usize) -> Vec<Responses> {
+    let pay = |_| {
+        send_payment(world, &[B, A], Settle, 0);
+        let mut responses = Responses::new();
+        copy_responses(world, A, &mut responses);
+        responses
+    };
+    (0..payment_count).map(pay).collect()
+}
+
+fn start_with_cheater() -> World {
+    let mut world = start_line();
+    world.mark_cheater(B);
+    world
+}
+
+/// B goes down with A, so that its honest switch does not replace its evidence.
+fn close_with_initial_evidence(world: &mut World) {
+    let outage_ms = get_dispute_window_ms(world) + 20_000;
+    let initial = [0, 1].map(|index| DirectionEvidence::initial(AB, sablewire_proto::Side::BOTH[index]));
+    submit_force_close(world, B, initial);
+    wait_until(world, |world| !is_open(world, AB));
+    world.inject_fault(B, Kill, outage_ms);
+}
+
+fn wait_for_gain(world: &mut World) -> Msat {
+    wait_until(world, |world| is_closed(world, AB));
+    let ChannelStatus::Closed { payouts, .. } = world.get_ledger_state().get_channel(AB).unwrap().status else {
+        unreachable!()
+    };
+    payouts[0] - DEPOSIT
+}
+
+#[test]
+fn absent_node_is_paid_by_the_best_submitted_response() {
+    for (order, expected_count) in [(&[][..], 0), (&[2], 3), (&[0, 2], 3), (&[2, 0], 3), (&[1], 2)] {
+        let mut world = start_with_cheater();
+        let copies = pay_watched_node(&mut world, 3);
+        // The ledger refuses a response while the channel is open.
+        submit_response(&mut world, C, &copies[2][&(A, AB)]);
+        world.run_for(500);
+        assert!(is_open(&world, AB));
+        world.inject_fault(A, Kill, get_dispute_window_ms(&world) + 20_000);
+        close_with_initial_evidence(&mut world);
+        for index in order {
+            submit_response(&mut world, C, &copies[*index][&(A, AB)]);
+            world.run_for(500);
+        }
+        assert_eq!(wait_for_gain(&mut world), Msat(expected_count * AMOUNT.0), "{order:?}");
+        if expected_count == 3 {
+            assert_promises(&mut world);
+            assert_gain(&world, A, 3);
+        }
+    }
+}
+
+#[test]
+fn response_that_the_node_has_not_signed_is_refused() {
+    let mut world = start_with_cheater();
+    let mut forged = pay_watched_node(&mut world, 1).remove(0).remove(&(A, AB)).unwrap();
+    world.inject_fault(A, Kill, get_dispute_window_ms(&world) + 20_000);
+    close_with_initial_evidence(&mut world);
+    let response = Signed::new(forged.body.clone(), &world.get_keyring(B), &world.network_id);
+    submit_response(&mut world, C, &response);
+    let Operation::WatchtowerResponse { evidence, .. } = &mut forged.body.operation else { unreachable!() };
+    evidence.proof.header.body.transferred += AMOUNT;
+    let response = Signed::new(forged.body, &world.get_keyring(A), &world.network_id);
+    submit_response(&mut world, C, &response);
+    assert_eq!(wait_for_gain(&mut world), Msat::ZERO);
+}
+
+#[test]
+fn node_that_returns_in_time_gets_the_better_of_its_own_and_the_towers_proof() {
+    for (action, copy_index) in [(Kill, 0), (StaleDisk, 2)] {
+        let mut world = start_with_cheater();
+        world.back_up_disk(A);
+        let copies = pay_watched_node(&mut world, 3);
+        world.inject_fault(A, action, 5000);
+        close_with_initial_evidence(&mut world);
+        submit_response(&mut world, C, &copies[copy_index][&(A, AB)]);
+        assert_eq!(wait_for_gain(&mut world), Msat(3 * AMOUNT.0), "{action:?}");
+        assert_promises(&mut world);
+    }
+}
+
+#[test]
+fn peer_cannot_claim_an_htlc_that_it_has_released() {
+    let mut world = start_with_cheater();
+    send_payment(&mut world, &[A, B], Fail, 0);
+    let invoice = create_swap_invoice(&mut world, B, Wait);
+    pay_invoice(&mut world, &[A, B], &invoice, Some(EXPIRY));
+    world.run_for(50);
+    let evidence = sign_evidence(&world, B, AB);
+    assert_eq!(evidence[0].proof.htlcs.len(), 1);
+    cancel_invoice(&mut world, B, invoice.payment_hash);
+    world.run_for(500);
+    let mut responses = Responses::new();
+    copy_responses(&mut world, A, &mut responses);
+    let outage_ms = get_dispute_window_ms(&world) + 20_000;
+    world.inject_fault(A, Kill, outage_ms);
+    sablewire_sim::campaign::cheater::register_preimages(&mut world, B, [SWAP_PREIMAGE]);
+    submit_force_close(&mut world, B, evidence);
+    wait_until(&mut world, |world| !is_open(world, AB));
+    world.inject_fault(B, Kill, outage_ms);
+    submit_response(&mut world, C, &responses[&(A, AB)]);
+    assert_eq!(wait_for_gain(&mut world), Msat::ZERO);
+}
