@@ -123,3 +123,17 @@ fn payment_outlasts_a_restart_of_its_receiver_and_fails_soon_if_that_stays_down(
         assert_promises(&mut world);
     }
 }
+
+#[test]
+fn payments_that_fill_the_channel_of_a_restarted_receiver_wait_for_its_slots() {
+    let mut scenario = build_scenario(&[[A, B], [B, C]]);
+    scenario.topology.channels[1].policies[0].max_htlc_count = 4;
+    let mut world = World::new(&scenario, start_line().config.clone()).unwrap();
+    let invoices = [(); 8].map(|()| create_invoice(&mut world, C, build_request(Settle, 50)));
+    world.inject_fault(C, Kill, 500);
+    world.run_for(20);
+    invoices.iter().for_each(|invoice| _ = pay_with_retries(&mut world, A, invoice).unwrap());
+    world.run_for(2500);
+    assert_eq!(count_results(&world, PaymentStatus::Settled), invoices.len());
+    assert_promises(&mut world);
+}

@@ -73,10 +73,16 @@ impl Switch {
 
     /// Every change of a channel or a late settle that the heartbeat's account includes has preceded it.
     pub(crate) fn reconcile_books(&mut self, heartbeat: &Heartbeat) {
-        let (now, totals) = (self.context.clock.wall_time(), *self.totals());
+        // Either clock can stand still for a while.
+        let times_ms = [self.context.clock.wall_time().0, self.context.ticks.to_ms(heartbeat.tick.0)];
+        let totals = *self.totals();
         let accounting = &mut self.state.accounting;
         accounting.books.book_account(&totals, heartbeat);
-        if now.0.abs_diff(accounting.last_comparison_time.0) < MIN_INTERVAL_MS {
+        if times_ms
+            .iter()
+            .zip(accounting.last_comparison_times_ms)
+            .all(|(now, last)| now.abs_diff(last) < MIN_INTERVAL_MS)
+        {
             return;
         }
         let balance_msat = accounting.books.compute_balance_msat(&totals);
@@ -110,7 +116,7 @@ impl Switch {
             }
             Some(_) => {}
         }
-        accounting.last_comparison_time = now;
+        accounting.last_comparison_times_ms = times_ms;
     }
 
     /// Returns what the books should have for `link`: the node's share of it, corrected for the HTLCs that are booked earlier

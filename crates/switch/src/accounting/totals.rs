@@ -35,7 +35,7 @@ pub(crate) struct TotalsDelta(Vec<(u8, u64)>);
 
 pub(crate) struct Accounting {
     pub books: Books,
-    pub(super) last_comparison_time: Timestamp,
+    pub(super) last_comparison_times_ms: [u64; 2],
     totals: Totals,
     next_forward_index: u64,
     /// The upfront fees of pending forwards that the totals of storage format 1 already include.
@@ -75,12 +75,12 @@ fn add_to_total(total: &mut Msat, amount: Msat) {
 
 impl Accounting {
     pub fn new(result_directory: &Arc<dyn Directory>, now: Timestamp) -> Self {
-        let (last_comparison_time, totals, next_forward_index, prebooked_fee, superseded_forwards, unsaved_events) =
+        let (last_comparison_times_ms, totals, next_forward_index, prebooked_fee, superseded_forwards, unsaved_events) =
             Default::default();
         let books = Books::new(result_directory, now);
         Self {
             books,
-            last_comparison_time,
+            last_comparison_times_ms,
             totals,
             next_forward_index,
             prebooked_fee,

@@ -139,7 +139,7 @@ impl Switch {
     }
 
     fn refuse_forward(&mut self, key: HtlcKey, outgoing_scid: Option<Scid>, error: ForwardError) {
-        let (code, quote) = (self.select_failure_code(key.scid, &error), error.to_quote());
+        let (code, quote) = (self.select_failure_code(key.scid, outgoing_scid, &error), error.to_quote());
         self.book_refusal(key, outgoing_scid, error);
         match quote.zip(self.state.circuits.get_incoming(key).and_then(|incoming| incoming.secret)) {
             Some((quote, secret)) => self.fail_incoming(key, FailurePacket::from_quote(&secret, quote)),

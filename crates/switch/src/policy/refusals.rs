@@ -24,13 +24,25 @@ impl Switch {
     }
 
     /// Returns the code that tells the sender which channel to avoid after a refusal with `error`.
-    pub(crate) fn select_failure_code(&self, incoming_scid: Scid, error: &ForwardError) -> FailureCode {
+    pub(crate) fn select_failure_code(
+        &self,
+        incoming_scid: Scid,
+        outgoing_scid: Option<Scid>,
+        error: &ForwardError,
+    ) -> FailureCode {
         let limit_check =
             self.state.admission_control.check_incoming_limits(self.build_admission_input(), incoming_scid);
         let is_incoming = limit_check.as_ref().err() == Some(error)
             || matches!(error, ForwardError::PeerLimitExceeded { limit_name, .. } if limit_name.contains("max_incoming"));
+        let outgoing_link = outgoing_scid.and_then(|scid| self.state.links.find(scid));
         match error.failure_code() {
             FailureCode::ChannelCongested if is_incoming => FailureCode::IncomingChannelCongested,
+            // The sender then waits for the peer, if it has no other route.
+            FailureCode::ChannelCongested
+                if outgoing_link.is_some_and(|link| link.is_catching_up(self.context.now())) =>
+            {
+                FailureCode::PeerUnavailable
+            }
             _ if matches!(error, ForwardError::Admission(refusal)
                 if !matches!(refusal.rule, Rule::AmountLimit | Rule::HoldLimit)) =>
             {

@@ -141,6 +141,10 @@ pub(crate) struct Link {
     add_deadlines: VecDeque<(u64, NodeTime)>,
     /// The end of the peer's last disconnection or timeout.
     responsive_since: NodeTime,
+    /// An active session has ended since the start.
+    was_disconnected: bool,
+    /// The end of the time in which the peer catches up after a disconnection.
+    catching_up_until: NodeTime,
     /// Until when a session is expected. `None` before the ledger has listed the channel.
     connecting_until: Option<NodeTime>,
     /// Until then, adds are signed without a session, for the peer's next process to receive.
@@ -183,6 +187,8 @@ impl Link {
             may_be_rolled_back: false,
             add_deadlines: VecDeque::new(),
             responsive_since: NodeTime(0),
+            was_disconnected: false,
+            catching_up_until: NodeTime(0),
             connecting_until: None,
             takeover_deadline: NodeTime(0),
             silent_interval_count: 0,

@@ -24,6 +24,8 @@ const MAX_REESTABLISH_FAILURE_COUNT: usize = 128;
 const MAX_REESTABLISH_COUNT: u8 = 3;
 /// How long after a start, an opening or a disconnection own payments wait for the next session.
 const CONNECT_TIMEOUT_MS: u64 = 5000;
+/// How long after a reconnection the payments that have waited for it can fill the channel.
+const CATCH_UP_MS: u64 = 2000;
 /// An idle peer is pinged at the end of this many keepalive intervals.
 const MAX_SILENT_INTERVAL_COUNT: u8 = 3;
 /// The most that a long path adds to the timeout of a ping.
@@ -92,6 +94,10 @@ impl Link {
     /// Reports that the ledger has listed the channel, after which the node dials its peer.
     pub fn expect_first_session(&mut self, now: NodeTime) {
         self.connecting_until.get_or_insert(now.add_ms(CONNECT_TIMEOUT_MS));
+    }
+
+    pub fn is_catching_up(&self, now: NodeTime) -> bool {
+        now < self.catching_up_until
     }
 
     pub fn was_offline_since(&self, start: NodeTime, now: NodeTime) -> bool {
@@ -179,6 +185,9 @@ impl Link {
         let retransmitted_sequence = message.evidence[side.opposite().index()].sequence();
         self.session = Session::Active { retransmitted_sequence, has_peer_shut_down: message.has_agreed_to_close };
         (self.responsive_since, self.takeover_deadline) = (context.now(), NodeTime(0));
+        if self.was_disconnected {
+            self.catching_up_until = context.now().add_ms(CATCH_UP_MS);
+        }
         self.add_deadlines.clear();
         self.backlog = Default::default();
         self.start_splice_session(&message.splices);
@@ -201,7 +210,7 @@ impl Link {
 
     pub fn end_session(&mut self, context: &mut Context) {
         if self.is_active() {
-            self.connecting_until = Some(context.now().add_ms(CONNECT_TIMEOUT_MS));
+            (self.connecting_until, self.was_disconnected) = (Some(context.now().add_ms(CONNECT_TIMEOUT_MS)), true);
             self.record_silence(context.now(), 0);
         }
         (self.session, self.liveness) = (Session::Inactive, Liveness::Idle);
