@@ -33,6 +33,7 @@ A disk restored to index 100 would hide its next 50 settlements from a consumer 
 Results that precede the grant get their indices at the grant. The campaign checks that each feed equals the node's results, and that no index names two of them.
 
 **Wrong guess.** The warning was tied to marking the disk stale. A pure receiver signs nothing, so its hidden rollback shows only as a peer's unproven claim, and gave no warning.
+A loss that is noticed late must jump too, or a consumer that is ahead never reaches the warning. The campaign found that in 1 of 15,000 seeds.
 
 ## Restarts of the receiver
 

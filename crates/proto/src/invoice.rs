@@ -140,7 +140,16 @@ pub enum InvoiceError {
 
 /// Returns the preimage of a *keysend*, a payment whose sender has chosen `payment_secret` without an invoice.
 pub fn derive_keysend_preimage(receiver: &NodeId, payment_secret: &PaymentSecret) -> Preimage {
-    Preimage(blake3::derive_key("sablewire keysend preimage", &encode(&(receiver, payment_secret))))
+    Preimage(blake3::derive_key(
+        "sablewire keysend preimage",
+        &encode(&(receiver, set_repeat_flag(*payment_secret, false))),
+    ))
+}
+
+/// The first bit of a keysend's secret says that its sender may have paid it before a data loss.
+pub fn set_repeat_flag(mut payment_secret: PaymentSecret, may_be_repeat: bool) -> PaymentSecret {
+    payment_secret.0[0] = payment_secret.0[0] & !1 | u8::from(may_be_repeat);
+    payment_secret
 }
 
 impl Invoice {

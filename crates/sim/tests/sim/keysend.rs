@@ -94,3 +94,16 @@ fn invoice_without_an_amount_shows_what_its_payer_has_chosen() {
     assert_promises(&mut world);
     assert_gain(&world, C, 1);
 }
+
+#[test]
+fn keysend_that_both_ends_have_lost_is_not_paid_again() {
+    let mut world = start_line();
+    send_keysend(&mut world, AMOUNT, Some("refund")).unwrap();
+    [A, C].into_iter().for_each(|node| world.inject_fault(node, EmptyDisk, 0));
+    world.run_for(2000);
+    let payment = send_keysend(&mut world, AMOUNT, Some("refund")).unwrap();
+    assert_eq!(payment.failure_reason.as_deref(), Some(OUTCOME_UNKNOWN));
+    assert_eq!(send_keysend(&mut world, AMOUNT, None).unwrap().status, PaymentStatus::Settled);
+    assert_promises(&mut world);
+    assert_gain(&world, C, 2);
+}

@@ -40,8 +40,8 @@ pub(crate) struct Feed {
     record: FeedRecord,
     /// The changed entries do not imply `record`.
     is_changed: bool,
-    /// This process has had a grant.
-    is_open: bool,
+    /// The first index of this process's incarnation, once it has had a grant.
+    first_own_index: Option<u64>,
     /// The index of each entry in memory, by feed index.
     live_indices: BTreeMap<u64, u64>,
 }
@@ -53,7 +53,11 @@ impl Feed {
 
     /// Returns the feed index for the entry `index`.
     pub(super) fn append_entry(&mut self, index: u64) -> FeedIndex {
-        let feed_index = if self.is_open { FeedIndex::Assigned(self.record.next_index) } else { FeedIndex::Pending };
+        let feed_index = if self.first_own_index.is_some() {
+            FeedIndex::Assigned(self.record.next_index)
+        } else {
+            FeedIndex::Pending
+        };
         self.track_entry(feed_index, index);
         feed_index
     }
@@ -88,13 +92,16 @@ impl Feed {
         if !is_continuous && first_index > self.record.next_index {
             (self.record.next_index, self.is_changed) = (first_index, true);
         }
-        self.is_open = true;
+        self.first_own_index = Some(first_index);
     }
 
     /// Makes the next page of every consumer report a data loss. Before the grant it has no effect.
     pub fn record_loss(&mut self) {
         let FeedRecord { next_index, loss_indices } = &mut self.record;
-        if self.is_open && loss_indices.last().is_none_or(|index| index + 1 < *next_index) {
+        let Some(first_own_index) = self.first_own_index else { return };
+        // The witness may have vouched for a disk that had lost writes.
+        *next_index = first_own_index.max(*next_index);
+        if loss_indices.last().is_none_or(|index| index + 1 < *next_index) {
             if loss_indices.len() == MAX_LOSS_COUNT {
                 loss_indices.remove(0);
             }

@@ -1,7 +1,7 @@
 //! Creates the invoice of a payment that has none, when its first HTLC arrives. See journal/keysend.md.
 
 use sablewire_proto::{
-    invoice::derive_keysend_preimage,
+    invoice::{derive_keysend_preimage, set_repeat_flag},
     lock::LockKind,
     onion::{FailureCode, HopPayload},
     proof::Htlc,
@@ -29,6 +29,10 @@ impl Switch {
             && is_intact(htlc, payload, LockKind::Attempt);
         is_keysend.then(|| match is_retransmitted {
             true => Err(FailureCode::NodeUnavailable),
+            // Both ends have lost data, so neither can tell whether it was paid.
+            false if payment_secret == set_repeat_flag(payment_secret, true) && self.may_have_lost_keysends() => {
+                Err(FailureCode::InvoiceOutcomeUnknown)
+            }
             false => self.state.invoices.insert_keysend_invoice(&mut self.context, amount, preimage, payment_secret),
         })
     }

@@ -4,7 +4,7 @@ use rand::Rng;
 use sablewire_api::{CommandError, PaymentOptions, PaymentView};
 use sablewire_proto::{
     NodeId, PaymentHash, PaymentSecret, Timestamp, encode,
-    invoice::{Invoice, derive_keysend_preimage},
+    invoice::{Invoice, derive_keysend_preimage, set_repeat_flag},
     lock::LockKind,
 };
 
@@ -16,6 +16,12 @@ const MAX_REPEAT_DELAY_MS: u64 = 86_400_000;
 const LIFETIME_MS: u64 = 2 * 86_400_000;
 
 impl Switch {
+    /// Returns whether a keysend that can still be repeated may be from a lost period.
+    pub(crate) fn may_have_lost_keysends(&self) -> bool {
+        let end = self.state.recovery.lost_period().end;
+        self.has_known_loss() && self.context.clock.wall_time() < end.add_ms(MAX_REPEAT_DELAY_MS)
+    }
+
     /// Like [`Self::send_payment`], for `options.amount_msat` to `receiver`.
     pub fn send_keysend(&mut self, receiver: NodeId, options: PaymentOptions) -> Result<PaymentView, CommandError> {
         let reject = |message: &str| Err(CommandError::InvalidArgument(message.into()));
@@ -37,6 +43,8 @@ impl Switch {
             None => (PaymentSecret(context.rng.random()), now),
         };
         let earlier_payment = key.and_then(|key| self.state.payments.find_by_key(key));
+        let may_be_repeat = key.is_some() && (!self.context.is_disk_verified || self.may_have_lost_keysends());
+        let payment_secret = set_repeat_flag(payment_secret, may_be_repeat);
         let invoice = Invoice {
             receiver,
             payment_hash: derive_keysend_preimage(&receiver, &payment_secret).compute_hash(),

@@ -11,7 +11,7 @@ use sablewire_api::{CommandError, HoldAction};
 use sablewire_archive::Directory;
 use sablewire_proto::{
     MAX_EXPIRY_TICKS, Msat, PayerId, PaymentHash, PaymentSecret, Tick,
-    invoice::InvoiceTerms,
+    invoice::{InvoiceTerms, set_repeat_flag},
     lock::{LockKind, PaymentId, Reservation},
     onion::FailureCode,
     proof::{Htlc, SettledHtlc},
@@ -66,7 +66,11 @@ impl InvoiceRegistry {
         payment_secret: PaymentSecret,
     ) -> Option<InvoiceRecord> {
         self.history.find_by_hash(payment_hash).filter(|record| {
-            record.invoice.payment_secret == payment_secret && htlc.amount >= record.invoice.amount_msat.max(Msat(1))
+            let is_keysend_secret = |flag| {
+                record.extension.is_keysend && record.invoice.payment_secret == set_repeat_flag(payment_secret, flag)
+            };
+            (record.invoice.payment_secret == payment_secret || [false, true].into_iter().any(is_keysend_secret))
+                && htlc.amount >= record.invoice.amount_msat.max(Msat(1))
         })
     }
 
