@@ -10,8 +10,10 @@ mod testbed;
 
 use std::{
     fs,
+    io::{BufRead, BufReader},
     net::TcpStream,
     path::Path,
+    process::Stdio,
     sync::Arc,
     thread,
     time::{Duration, Instant},
@@ -22,6 +24,7 @@ use sablewire_api::{
     InvoiceBatchRequest, InvoiceRequest, InvoiceSource, PaymentOptions, PaymentRequest, PaymentStatus, PaymentView,
 };
 use sablewire_client::Pipeline;
+use sablewire_node::Scope;
 use sablewire_proto::Msat;
 use serde_json::json;
 use testbed::{Testbed, assert_status};
@@ -149,4 +152,30 @@ fn main() {
     report_latency("page of 100 payments", &samples, |(_, payment)| {
         assert_eq!(sender.get(&format!("/v1/payments?start_index={}", payment.index))["items"][0], json!(payment));
     });
+    let read_page = |node: &Node, path: String| {
+        let (status, body) = node.send_request(&node.read_token(Scope::ReadOnly), "GET", &path, "");
+        assert!(status == 200 && body.contains("\"index\""), "{path}: {body}");
+    };
+    report_latency("page of 1,000 settlements", &samples, |(_, payment)| {
+        read_page(receiver, format!("/v1/invoices?settle_index={}&limit=1000", payment.index / 2));
+    });
+    report_latency("page of 1,000 results", &samples, |(_, payment)| {
+        read_page(sender, format!("/v1/payments?result_index={}&limit=1000", payment.result_index.unwrap()));
+    });
+    report_latency("page of 1,000 movements before a time", &samples, |(_, payment)| {
+        read_page(sender, format!("/v1/movements?end_ms={}&reverse=true&limit=1000", payment.created_at_ms));
+    });
+    report_latency("payments before a time", &samples, |(_, payment)| {
+        read_page(sender, format!("/v1/payments?end_ms={}&reverse=true", payment.created_at_ms.0 + 1));
+    });
+    report_latency("listmovements of a rare kind", &samples[..5], |_| {
+        sender.run_command(&["listmovements", "--kind", "adjustment"]);
+    });
+    println!("before the export, {}", describe_usage(sender));
+    let started_at = Instant::now();
+    let mut export =
+        create_command(&sender.directory, &["listmovements", "--csv"]).stdout(Stdio::piped()).spawn().unwrap();
+    let row_count = BufReader::new(export.stdout.take().unwrap()).lines().map(Result::unwrap).count() as u64;
+    assert!(export.wait().unwrap().success() && row_count > payment_count);
+    println!("export of {row_count} movements in {:.1?}; {}", started_at.elapsed(), describe_usage(sender));
 }

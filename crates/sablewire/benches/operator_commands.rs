@@ -83,8 +83,9 @@ fn write_history_position(node: &Node, forward_count: u64) {
 
 /// They expire, and so move to the result files.
 fn create_invoices(node: &Node, invoice_count: usize) {
-    let requests = vec![json!({"amount_msat": 1000, "expiry_ms": 1000}); MAX_INVOICE_BATCH_COUNT];
-    for _ in 0..invoice_count / MAX_INVOICE_BATCH_COUNT {
+    let build_request = |index| json!({"amount_msat": 1000, "expiry_ms": 1000, "label": format!("order-{index}")});
+    for first_index in (0..invoice_count).step_by(MAX_INVOICE_BATCH_COUNT) {
+        let requests = Vec::from_iter((first_index..first_index + MAX_INVOICE_BATCH_COUNT).map(build_request));
         node.post("/v1/invoices/batch", json!({"requests": requests, "omit_text": true}));
     }
     let path = format!("/v1/invoices?start_index={}", invoice_count - 1);
@@ -137,6 +138,14 @@ fn main() {
         "listinvoices --status open",
         "listinvoices --status settled --reverse",
         &format!("listinvoices --start-ms {middle_ms}"),
+        &format!("listinvoices --end-ms {middle_ms} --reverse"),
+        &format!("listinvoices --start-ms {middle_ms} --end-ms {middle_ms}"),
+        &format!("listinvoices --label order-{}", invoice_count / 3),
+        "listinvoices --settle-index 0",
+        "listpayments",
+        "listmovements --limit 1000",
+        "closedchannels",
+        "describegraph",
         "feereport",
         "feereport --last-hours 240",
         "explain",
@@ -168,6 +177,7 @@ fn main() {
         &format!("/v1/forwards?status=local_failed&reverse=true&limit=1000&outgoing_scid={}", scids[500]),
         "/v1/invoices?end_ms=1",
         "/v1/invoices?end_ms=1&reverse=true",
+        "/v1/watchtower",
         "/metrics",
     ] {
         print_latency(path, 9, || assert_eq!(node.send_request(&token, "GET", path, "").0, 200));

@@ -338,9 +338,14 @@ fn filtered_and_reversed_lists_equal_a_full_scan() {
             }
         }
     }
+    assert_eq!(bob.get("/v1/invoices?end_ms=1"), json!({"items": [], "next_index": null, "warnings": []}));
+    // These exceed what one page reads.
+    for _ in 0..9 {
+        bob.post("/v1/invoices/batch", json!({"requests": vec![json!({"amount_msat": 1}); 1000], "omit_text": true}));
+    }
     for (query, option) in [("reverse=false", "--start-index=0"), ("reverse=true", "--reverse")] {
-        let short_page = bob.get(&format!("/v1/invoices?end_ms=1&{query}"));
+        let short_page = bob.get(&format!("/v1/invoices?status=accepted&{query}"));
         assert!(short_page["items"] == json!([]) && short_page["next_index"].is_u64(), "{short_page}");
-        assert!(bob.run_json_command(&["listinvoices", "--end-ms=1", option])["next_index"].is_null());
+        assert!(bob.run_json_command(&["listinvoices", "--status=accepted", option])["next_index"].is_null());
     }
 }

@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::{network::*, testbed::*};
 
 const ORDER_AMOUNT: Msat = Msat(1000);
+const OUTAGE_DURATION: Duration = Duration::from_secs(1);
 const BATCH_SIZE: usize = 100;
 
 fn read_setting(variable: &str, default: usize) -> usize {
@@ -110,7 +111,12 @@ fn python_example_shop_sees_each_settlement_once_through_crashes_and_a_takeover(
         wait_until(fault, || started_count.load(Ordering::Relaxed) >= order_count * number / (faults.len() + 1));
         let started_at = Instant::now();
         match fault {
-            "kill node" | "kill both" => members[0].restart(),
+            "kill node" => members[0].restart(),
+            "kill both" => {
+                members[0].kill_process();
+                std::thread::sleep(OUTAGE_DURATION);
+                members[0].restart();
+            }
             "terminate node" => {
                 let child = &mut members[0].process.as_mut().unwrap().child;
                 kill_process(Pid::from_child(child), Signal::TERM).unwrap();
@@ -133,10 +139,11 @@ fn python_example_shop_sees_each_settlement_once_through_crashes_and_a_takeover(
 
     let mut result_counts = BTreeMap::<_, usize>::new();
     for payment in runtime.block_on(load).unwrap() {
-        if payment.failure_reason.is_some() && payment.index.is_multiple_of(20) {
+        let count = result_counts.entry(payment.failure_reason.clone().unwrap_or("settled".into())).or_default();
+        if payment.failure_reason.is_some() && count.is_multiple_of(100) {
             println!("{}", serde_json::json!(payment));
         }
-        *result_counts.entry(payment.failure_reason.unwrap_or("settled".into())).or_default() += 1;
+        *count += 1;
     }
     assert_eq!(result_counts, BTreeMap::from([("settled".into(), order_count)]));
     wait_until("every order is delivered", || count_deliveries(&members[0]).starts_with(&format!("{order_count} ")));

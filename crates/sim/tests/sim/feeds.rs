@@ -1,6 +1,8 @@
 //! The feeds of settlements and of payment results, and the labels of invoices.
 
-use sablewire_api::{CommandError, HoldAction::*, InvoiceRequest, InvoiceStatus, InvoiceView, PaymentStatus};
+use sablewire_api::{
+    CommandError, HoldAction::*, InvoiceRequest, InvoiceStatus, InvoiceView, ListQuery, PaymentStatus,
+};
 use sablewire_proto::{Msat, PaymentHash};
 use sablewire_scenario::FaultAction::*;
 use sablewire_sim::World;
@@ -136,4 +138,31 @@ fn payments_that_fill_the_channel_of_a_restarted_receiver_wait_for_its_slots() {
     world.run_for(2500);
     assert_eq!(count_results(&world, PaymentStatus::Settled), invoices.len());
     assert_promises(&mut world);
+}
+
+#[test]
+fn time_ranges_of_invoices_equal_a_filter_across_files_restarts_and_clock_steps() {
+    let mut world = start_archiving_line();
+    for step_ms in [0, -2500, 0, 700] {
+        world.step_wall_clock(C, step_ms);
+        for action in [Settle, Fail, Settle, Wait, Settle] {
+            send_payment(&mut world, &[A, B, C], action, 0);
+            world.run_for(300);
+        }
+        world.inject_fault(C, Kill, 0);
+        world.run_for(500);
+        let switch = world.find_switch(C).unwrap();
+        let times = Vec::from_iter(switch.list_invoices(0).map(|view| Some(view.invoice.created_at_ms)).chain([None]));
+        let orders = [(false, None), (true, None), (false, Some(InvoiceStatus::Settled))];
+        for ((start_ms, end_ms), (reverse, status)) in combine_cases(combine_cases(times.clone(), times), orders) {
+            let query = ListQuery { start_ms, end_ms, reverse, status, ..ListQuery::default() };
+            let mut expected = Vec::from_iter(
+                switch.list_invoices(0).filter(|view| query.matches(&view.status, view.invoice.created_at_ms)),
+            );
+            if reverse {
+                expected.reverse();
+            }
+            assert_eq!(switch.query_invoices(&query).items, expected);
+        }
+    }
 }

@@ -79,6 +79,13 @@ pub(crate) struct HistoryManifest {
     archives: [Manifest; 2],
 }
 
+/// From `first_index` on, no entry is older than its predecessor, so a time range takes two binary searches.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct TimeOrder {
+    pub first_index: u64,
+    last_time_ms: u64,
+}
+
 struct Partition {
     archive: Archive,
     /// Finished entries whose last change is in a WAL record.
@@ -101,6 +108,8 @@ pub(crate) struct History<T> {
     partitions: [Partition; 2],
     has_loaded_manifest: bool,
     pub feed: Feed,
+    /// Only snapshots store it.
+    pub time_order: TimeOrder,
 }
 
 fn encode_value(value: &impl BorshSerialize) -> Vec<u8> {
@@ -149,6 +158,7 @@ impl<T: HistoryEntry> History<T> {
             }),
             has_loaded_manifest: false,
             feed: Feed::default(),
+            time_order: TimeOrder::default(),
         }
     }
 
@@ -166,7 +176,11 @@ impl<T: HistoryEntry> History<T> {
 
     pub fn insert(&mut self, entry: T) {
         let index = entry.index();
-        self.next_index = self.next_index.max(index + 1);
+        if index >= self.next_index {
+            let (order, time_ms) = (&mut self.time_order, entry.get_times().created_at_ms);
+            order.first_index = if time_ms < order.last_time_ms { index } else { order.first_index };
+            (order.last_time_ms, self.next_index) = (time_ms, index + 1);
+        }
         let keep_newest = |newest_index: &mut u64| *newest_index = index.max(*newest_index);
         keep_newest(self.indices_by_hash.entry(entry.payment_hash()).or_default());
         if let Some(key) = entry.idempotency_key() {
@@ -321,6 +335,7 @@ impl<T: HistoryEntry> History<T> {
 
     pub fn load_manifest(&mut self, manifest: HistoryManifest) {
         (self.next_index, self.has_loaded_manifest) = (self.next_index.max(manifest.next_index), true);
+        self.time_order = TimeOrder { first_index: self.next_index, last_time_ms: 0 };
         for (partition, manifest) in self.partitions.iter_mut().zip(manifest.archives) {
             partition.archive.load_manifest(manifest);
         }

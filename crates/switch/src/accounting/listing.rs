@@ -1,5 +1,7 @@
 //! Filtered pages of invoices and payments. One page reads a bounded number of entries, so it can be short.
 
+use std::ops::Range;
+
 use sablewire_api::{InvoiceStatus, InvoiceView, ListQuery, Page, PaymentStatus, PaymentView};
 use sablewire_proto::Timestamp;
 
@@ -13,6 +15,40 @@ const MAX_WINDOW_WIDTH: u64 = 2048;
 /// What finding the start of a window costs, in entries.
 const SEEK_COST: usize = 128;
 
+/// Returns the index in `range`, whose times rise, from which no entry is older than `time`.
+pub(super) fn find_first_index(
+    mut range: Range<u64>,
+    time: Timestamp,
+    read_next: impl Fn(u64) -> Option<(u64, Timestamp)>,
+) -> u64 {
+    while !range.is_empty() {
+        let middle = range.start.midpoint(range.end);
+        match read_next(middle) {
+            Some((index, entry_time)) if index < range.end && entry_time < time => range.start = index + 1,
+            _ => range.end = middle,
+        }
+    }
+    range.start
+}
+
+/// Returns indices outside which no entry of `classes` is in the time range of `query`.
+fn bound_indices<T: HistoryEntry, S>(
+    history: &History<T>,
+    query: &ListQuery<S>,
+    classes: &[ResultClass],
+) -> Range<u64> {
+    let ordered = history.time_order.first_index..history.next_index();
+    let read_next = |index| {
+        let entry = history.list_classes(index, classes).next()?;
+        Some((entry.index(), Timestamp(entry.get_times().created_at_ms)))
+    };
+    let start_index = query.start_ms.map_or(0, |time| match history.bound_first_index_since(time) {
+        index if index < ordered.start => index,
+        index => find_first_index(index..ordered.end, time, read_next),
+    });
+    start_index..query.end_ms.map_or(ordered.end, |time| find_first_index(ordered.clone(), time, read_next))
+}
+
 /// `classes` has the archives that can hold a match.
 fn read_page<T: HistoryEntry, S: PartialEq, V>(
     history: &History<T>,
@@ -21,7 +57,7 @@ fn read_page<T: HistoryEntry, S: PartialEq, V>(
     to_view: fn(&T) -> V,
     get_status: fn(&V) -> S,
 ) -> Page<V> {
-    let first_index = query.start_ms.map_or(0, |time| history.bound_first_index_since(time));
+    let Range { start: first_index, end: end_index } = bound_indices(history, query, classes);
     let mut items = Vec::new();
     // Returns false if the page was already full.
     let mut add_entry = |entry: &T| {
@@ -33,7 +69,7 @@ fn read_page<T: HistoryEntry, S: PartialEq, V>(
     };
     let next_index = if query.reverse {
         let start_index = query.start_index.unwrap_or(u64::MAX);
-        let mut end_index = history.next_index().min(start_index.saturating_add(1));
+        let mut end_index = end_index.min(start_index.saturating_add(1));
         let (mut width, mut read_count) = (query.limit as u64 + 1, 0);
         loop {
             if end_index <= first_index || read_count >= MAX_READ_COUNT {
@@ -50,7 +86,10 @@ fn read_page<T: HistoryEntry, S: PartialEq, V>(
             (end_index, width) = (window_start, MAX_WINDOW_WIDTH.min(2 * width));
         }
     } else {
-        let mut entries = history.list_classes(query.start_index.unwrap_or(0).max(first_index), classes).enumerate();
+        let mut entries = history
+            .list_classes(query.start_index.unwrap_or(0).max(first_index), classes)
+            .take_while(|entry| entry.index() < end_index)
+            .enumerate();
         entries.find(|(count, entry)| *count == MAX_READ_COUNT || !add_entry(entry)).map(|(_, entry)| entry.index())
     };
     Page { items, next_index, warnings: history.list_damage().map(String::from).collect() }

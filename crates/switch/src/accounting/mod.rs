@@ -12,7 +12,7 @@ mod totals;
 
 pub(crate) use books::BooksRecord;
 pub(crate) use feed::{FeedIndex, FeedRecord};
-pub(crate) use history::{History, HistoryEntry, HistoryManifest, Key, ResultClass};
+pub(crate) use history::{History, HistoryEntry, HistoryManifest, Key, ResultClass, TimeOrder};
 pub(crate) use movement_log::MovementManifest;
 pub use movement_log::MovementReader;
 pub use results::ArchiveId;

@@ -13,7 +13,7 @@ use sablewire_api::{Movement, MovementQuery, Page};
 use sablewire_archive::{Archive, Directory, Job, JobOutcome, Manifest, NewRecord, Reader, RebuildInput, TimeBounds};
 use sablewire_proto::{Timestamp, encode};
 
-use super::history::MAX_BATCH_SIZE;
+use super::{history::MAX_BATCH_SIZE, listing::find_first_index};
 use crate::runtime::Context;
 
 /// A movement is smaller than a result, and a payment causes more of them.
@@ -232,7 +232,9 @@ impl MovementReader {
         let (bounds, query) = (Vec::from_iter([0].iter().chain(run_starts).chain([&next_index]).copied()), *query);
         let ranges = (1..bounds.len()).map(move |index| {
             let run = bounds[index - 1].max(min_index)..bounds[index].min(end_index);
-            let find_index = |time| self.find_first_index(run.clone(), time);
+            let read_next =
+                |index| self.read_range(index..run.end).next().map(|movement| (movement.index, movement.time_ms));
+            let find_index = |time| find_first_index(run.clone(), time, read_next);
             query.start_ms.map_or(run.start, find_index)..query.end_ms.map_or(run.end, find_index)
         });
         if !query.reverse {
@@ -245,18 +247,6 @@ impl MovementReader {
             last_indices.map(move |index| (index + 1).saturating_sub(WINDOW_WIDTH).max(start_index)..index + 1)
         });
         Box::new(windows.flat_map(|window| Vec::from_iter(self.read_range(window)).into_iter().rev()))
-    }
-
-    /// Returns the index in `run` from which the readable movements are not older than `time`.
-    fn find_first_index(&self, mut run: Range<u64>, time: Timestamp) -> u64 {
-        while !run.is_empty() {
-            let middle = run.start.midpoint(run.end);
-            match self.read_range(middle..run.end).next() {
-                Some(movement) if movement.time_ms < time => run.start = movement.index + 1,
-                _ => run.end = middle,
-            }
-        }
-        run.start
     }
 
     fn read_range(&self, range: Range<u64>) -> impl Iterator<Item = Movement> + use<'_> {

@@ -10,7 +10,7 @@ use sablewire_proto::{
 };
 
 use crate::{
-    accounting::{BooksRecord, FeedRecord, HistoryManifest, MovementManifest, TotalsDelta, TotalsRecord},
+    accounting::{BooksRecord, FeedRecord, HistoryManifest, MovementManifest, TimeOrder, TotalsDelta, TotalsRecord},
     channel::{LinkEvent, LinkInfo},
     forwarding::{Fingerprint, HtlcKey, IncomingDelta, IncomingHtlc, OutgoingDelta, OutgoingHtlc},
     ledger::{OwnershipRecord, ReceivedSettlesRecord, SignedCheckpoint},
@@ -133,4 +133,6 @@ pub(crate) enum Entry<'a> {
     Movement(Cow<'a, [u8]>) = 66,
     Movements(Box<MovementManifest>) = 67,
     Liquidity(LiquidityEntry) = 80,
+    /// Of the invoices and of the payments. It follows their manifests.
+    TimeOrders([TimeOrder; 2]) = 68,
 }

@@ -275,6 +275,7 @@ impl State {
         }
         write(Entry::ArchivedInvoices(Box::new(invoices.history().build_manifest())));
         write(Entry::ArchivedPayments(Box::new(payments.history().build_manifest())));
+        write(Entry::TimeOrders([invoices.history().time_order, payments.history().time_order]));
         write(Entry::InvoiceFeed(Borrowed(invoices.history().feed.record())));
         write(Entry::PaymentFeed(Borrowed(payments.history().feed.record())));
         invoices.history().list_live().flat_map(list_invoice_entries).for_each(&mut write);
@@ -400,6 +401,9 @@ impl State {
             }
             Entry::PaymentExtension(index, extension) => {
                 self.payments.history_mut().restore_extension(index, extension.into_owned())
+            }
+            Entry::TimeOrders(orders) => {
+                [self.invoices.history_mut().time_order, self.payments.history_mut().time_order] = orders
             }
             Entry::InvoiceFeed(record) => self.invoices.history_mut().feed.restore_record(record.into_owned()),
             Entry::PaymentFeed(record) => self.payments.history_mut().feed.restore_record(record.into_owned()),
