@@ -49,8 +49,15 @@ Simulated, with `sablewire generate liquidity`: 200 nodes, 180 s and 140,645 pay
 
 Five payments fail. Most of their value is refused with `prepayment_required`, and the rest finds no route.
 
+[The manual](../docs/routing.md#unpadded-channels) has runs on real processes. The target was 99% of the payments and 95% of the value. At 800 payments a second, one run
+reached 94.97% of the value. Three others were overloaded by other programs, and reached 89 to 90%.
+
+Parts added 0.3% to the instructions of a simulation in which every payment takes one route (`peacetime` with 50 nodes and 2,000 payments, under `cachegrind`).
+
 ## Open
 
+- About six of the preset's largest payments fail on real processes, with `insufficient_balance`, `no_route` or `prepayment_required`. The causes were not traced. A failed row also
+  leaves later ones without the balance that the generator assumed.
 - The planner runs on the driver thread. A split took 7 ms on 50,000 nodes, and 55 ms with a fee limit that nothing meets.
 - A payment that needs parts fails while its receiver does not reach the ledger, instead of waiting.
 - An invoice cannot refuse parts, and has no hints about the receiver's inbound balance.
