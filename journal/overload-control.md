@@ -54,13 +54,29 @@ Only the start of the overload stands out: what enters the network in its first 
 budget. It stays, because otherwise a receiver that reports a queue would delay a custodial sender's other payments.
 The target of 200 ms lost 1 and 5% of the payments just above the capacity, against 0 and 1%.
 
+## The target
+
+A target of 300 ms that unmet demand raised to 750 ms kept the goodput, but not the recovery. With long queues every node is always runnable, so the busiest sender got too small a
+share of a core to refuse its requests, and they waited in its socket. 30,000 a second for 9 s, in this order:
+
+| target | goodput | 90th percentile of the time to a failure | success from 3 s after the load fell |
+| --- | ---: | ---: | ---: |
+| 300 to 750 ms | 3,800 to 4,600 | 3.5 to 7.0 s | 60.8% |
+| 300 to 390 ms | 3,300 to 3,600 | 2.4 to 4.5 s | 72.0% |
+| 200 to 260 ms | 4,400 to 4,700 | 2.5 to 4.3 s | 100% |
+| 130 to 170 ms | 5,400 to 5,600 | 0.8 to 1.7 s | 100% |
+| 300 to 750 ms again | 5,000 to 6,200 | 1.6 to 2.3 s | 99.8% |
+
+A fixed low target is unsafe (reasoned): a host daemon's pacing alone can add 200 ms, and a sender whose delay does not fall with its rate would slow down until it had none. The target therefore follows the
+delay from before the congestion, and returns to the high range if payments stay slow for 3 s. A delay between the target and 300 ms that begins during a congestion, and does not depend on the load, is covered by neither rule.
+
 ## Why these rules
 
 | rule | reason |
 | --- | --- |
 | Lanes by receiver, not by hop | A hop is known only after the route search, which would then be most of a refusal's cost |
 | A request to a full queue gets 503 | Goodput of 80% at five times the load leaves each excess request, its invoice included, under 5% of a payment's cost. A stored failure needs two WAL entries and an archive entry |
-| The target rises with the unmet demand | Equal windows starve the busiest senders, which also wait longest for their own thread. And a delay that does not depend on the load, such as a slow disk's, would otherwise drive the rate to nothing |
+| The target rises with the unmet demand | Equal windows starve the busiest senders, which also wait longest for their own thread |
 | A least window of 16 for local queues | Without it a path that became 600 ms longer within a session failed 91 of 360 payments in the simulator |
 | No `AVOID_SLOW_PEER` in a general overload | Those refusals are retried too. The mission near its capacity needed 1.26 attempts for each payment without this rule and 1.19 with it, in single runs |
 | The retry budget is the window | A refused payment keeps its entry while it backs off. It needs no state of its own |

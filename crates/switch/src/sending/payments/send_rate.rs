@@ -3,10 +3,10 @@
 use crate::runtime::NodeTime;
 
 /// A payment is slow if it has waited longer than this in the queues of its route.
-pub(super) const QUEUE_DELAY_TARGET_MS: u16 = 300;
+pub(super) const SLOW_DELAY_MS: u16 = 300;
 /// The time constant of the counts of recent payments.
 const RATE_PERIOD_MS: f32 = 500.0;
-/// The time constant of the highest recent rate.
+/// The time constant of the highest recent rate, and of the usual delay.
 const PEAK_PERIOD_MS: f32 = 5000.0;
 /// So many payments may start in one `RATE_PERIOD_MS` without any result.
 const INITIAL_START_COUNT: f32 = 32.0;
@@ -18,8 +18,14 @@ const SAMPLE_WEIGHT: f32 = 0.125;
 const SLOW_SHARES: [f32; 2] = [0.5, 0.25];
 /// The demand includes the rate that would start the waiting payments in this time.
 const BACKLOG_PERIOD_MS: f32 = 2000.0;
+/// The least target. Otherwise it is twice the usual delay, and at most `SLOW_DELAY_MS`.
+const MIN_TARGET_MS: f32 = 150.0;
 /// The most by which unmet demand multiplies the target.
-const MAX_TARGET_FACTOR: f32 = 2.5;
+const MAX_TARGET_FACTOR: f32 = 1.5;
+/// If payments stay slow for this long, a lower rate does not help: the delay is a disk's, or other senders ignore it.
+const MAX_RESPONSE_MS: u64 = 3000;
+/// The target is then `SLOW_DELAY_MS`, and unmet demand multiplies it by at most this.
+const MAX_UNRESPONSIVE_FACTOR: f32 = 2.5;
 
 #[derive(Default)]
 pub(super) struct SendRate {
@@ -34,7 +40,26 @@ pub(super) struct SendRate {
     /// The duration of a payment without its queueing delay.
     base_duration_ms: f32,
     slow_share: f32,
+    slow_since: Option<NodeTime>,
     is_congested: bool,
+}
+
+/// The mean queueing delay outside a congestion, with the time of its last sample.
+#[derive(Clone, Copy, Default)]
+pub(super) struct UsualDelay(Option<(f32, NodeTime)>);
+
+impl UsualDelay {
+    /// Samples count by time, so that the many at the start of an overload change little.
+    pub fn record_delay(&mut self, now: NodeTime, delay_ms: u16) {
+        let delay_ms = f32::from(delay_ms.min(SLOW_DELAY_MS));
+        let (mean_ms, sampled_at) = self.0.unwrap_or((delay_ms, now));
+        let weight = (now.ms_since(sampled_at) as f32 / PEAK_PERIOD_MS).min(SAMPLE_WEIGHT);
+        self.0 = Some((mean_ms + weight * (delay_ms - mean_ms), now));
+    }
+
+    fn get_ms(self) -> f32 {
+        self.0.map_or(SLOW_DELAY_MS.into(), |(mean_ms, _)| mean_ms)
+    }
 }
 
 impl SendRate {
@@ -69,11 +94,16 @@ impl SendRate {
     ///
     /// By Little's law, the rate of the settles stays as it is while the delay meets the target, and otherwise moves towards it.
     /// A sender that meets less of its demand has a higher target, and so gains on the others.
-    pub fn compute_window(&self, waiter_count: usize) -> Option<f32> {
+    pub fn compute_window(&self, waiter_count: usize, usual_delay: UsualDelay) -> Option<f32> {
         self.is_congested.then(|| {
+            let slow_ms = f32::from(SLOW_DELAY_MS);
             let demand = self.request_count + waiter_count as f32 * RATE_PERIOD_MS / BACKLOG_PERIOD_MS;
-            let factor = ((demand + 1.0) / (self.start_count + 1.0)).clamp(1.0, MAX_TARGET_FACTOR);
-            let duration_ms = self.base_duration_ms + factor * f32::from(QUEUE_DELAY_TARGET_MS);
+            let (target_ms, max_factor) = match self.slow_since {
+                Some(since) if self.decayed_at.ms_since(since) >= MAX_RESPONSE_MS => (slow_ms, MAX_UNRESPONSIVE_FACTOR),
+                _ => ((2.0 * usual_delay.get_ms()).clamp(MIN_TARGET_MS, slow_ms), MAX_TARGET_FACTOR),
+            };
+            let factor = ((demand + 1.0) / (self.start_count + 1.0)).clamp(1.0, max_factor);
+            let duration_ms = self.base_duration_ms + factor * target_ms;
             1.0 + self.settle_count * duration_ms / RATE_PERIOD_MS
         })
     }
@@ -95,15 +125,17 @@ impl SendRate {
     pub fn record_settle(&mut self, duration_ms: Option<u64>, delay_ms: u16) {
         self.settle_count += 1.0;
         // Under load the waits that no fulfill reports grow too, and would enlarge the window.
-        if let Some(duration_ms) = duration_ms.filter(|_| delay_ms <= QUEUE_DELAY_TARGET_MS / 2) {
+        if let Some(duration_ms) = duration_ms.filter(|_| delay_ms <= SLOW_DELAY_MS / 2) {
             let base_ms = duration_ms.saturating_sub(delay_ms.into()) as f32;
             self.base_duration_ms += SAMPLE_WEIGHT * (base_ms - self.base_duration_ms);
         }
-        self.record_sample(delay_ms > QUEUE_DELAY_TARGET_MS);
+        self.record_sample(delay_ms > SLOW_DELAY_MS);
     }
 
     pub fn record_sample(&mut self, is_slow: bool) {
         self.slow_share += SAMPLE_WEIGHT * (f32::from(is_slow) - self.slow_share);
-        self.is_congested |= self.slow_share > SLOW_SHARES[0];
+        let is_mostly_slow = self.slow_share > SLOW_SHARES[0];
+        self.slow_since = is_mostly_slow.then(|| self.slow_since.unwrap_or(self.decayed_at));
+        self.is_congested |= is_mostly_slow;
     }
 }

@@ -9,11 +9,11 @@ use std::collections::{BTreeSet, VecDeque};
 use foldhash::{HashMap, HashSet};
 use sablewire_proto::NodeId;
 
-use super::send_rate::{QUEUE_DELAY_TARGET_MS, SendRate};
+use super::send_rate::{SLOW_DELAY_MS, SendRate, UsualDelay};
 use crate::runtime::{Deadline, NodeTime, Task, WaitQueue};
 
 /// A receiver is no longer slow after a payment with at most this queueing delay.
-const PROMPT_DELAY_MS: u16 = QUEUE_DELAY_TARGET_MS / 3;
+const PROMPT_DELAY_MS: u16 = SLOW_DELAY_MS / 3;
 const MAX_SLOW_RECEIVER_COUNT: usize = 16_384;
 /// An older payment is held or stalled, and uses no capacity.
 const MAX_COUNTED_AGE_MS: u64 = 3000;
@@ -91,14 +91,15 @@ pub(crate) struct SendWindow {
     /// For the other receivers, and for `slow_receivers`.
     lanes: [Lane; 2],
     slow_receivers: HashSet<NodeId>,
+    usual_delay: UsualDelay,
     /// By payment index.
     waiters: HashMap<u64, Waiter>,
 }
 
 impl Lane {
-    fn has_room(&self) -> bool {
+    fn has_room(&self, usual_delay: UsualDelay) -> bool {
         let min_window = if self.is_overload_confirmed { 1.0 } else { MIN_LOCAL_WINDOW };
-        let window = self.rate.compute_window(self.count_waiters());
+        let window = self.rate.compute_window(self.count_waiters(), usual_delay);
         self.rate.has_start_budget()
             && window.is_none_or(|window| (self.in_flight.len() + 1) as f32 <= window.max(min_window))
     }
@@ -176,7 +177,7 @@ impl SendWindow {
         self.set_time(now);
         let lane = &mut self.lanes[usize::from(self.slow_receivers.contains(&request.receiver))];
         if !self.waiters.contains_key(&index) {
-            if lane.count_waiters() == 0 && lane.has_room() {
+            if lane.count_waiters() == 0 && lane.has_room(self.usual_delay) {
                 lane.start_payment(now, index, request.receiver);
                 return WindowDecision::Start;
             }
@@ -218,7 +219,7 @@ impl SendWindow {
         self.set_time(now);
         self.expire_overflowing_waiters(now, waits);
         for lane_index in 0..self.lanes.len() {
-            while self.lanes[lane_index].has_room()
+            while self.lanes[lane_index].has_room(self.usual_delay)
                 && let Some(index) = self.lanes[lane_index].queues.iter_mut().rev().find_map(BTreeSet::pop_first)
             {
                 let WindowRequest { receiver, is_endorsed, .. } = self.waiters[&index].request;
@@ -239,11 +240,14 @@ impl SendWindow {
     /// Records that the payment `index` has settled.
     pub(super) fn record_settle(&mut self, now: NodeTime, index: u64, receiver: NodeId, sample: RouteSample) {
         let lane_index = self.select_sampled_lane(now, index, receiver, sample.delay_ms);
+        if !self.lanes.iter().any(|lane| lane.rate.is_congested()) {
+            self.usual_delay.record_delay(now, sample.delay_ms);
+        }
         let entry = self.lanes.iter_mut().find_map(|lane| lane.in_flight.remove(&index));
         let duration_ms = entry.filter(|_| !sample.is_retry).map(|(_, start)| now.ms_since(start));
         let lane = &mut self.lanes[lane_index];
         lane.rate.record_settle(duration_ms, sample.delay_ms);
-        if sample.delay_ms > QUEUE_DELAY_TARGET_MS {
+        if sample.delay_ms > SLOW_DELAY_MS {
             lane.record_queued_hop(sample.hop);
         } else if !lane.rate.is_congested() {
             lane.queued_hops.clear();
@@ -280,10 +284,10 @@ impl SendWindow {
     fn select_sampled_lane(&mut self, now: NodeTime, index: u64, receiver: NodeId, delay_ms: u16) -> usize {
         self.set_time(now);
         let is_slow_lane = self.lanes[1].in_flight.contains_key(&index)
-            || (delay_ms > QUEUE_DELAY_TARGET_MS && self.slow_receivers.contains(&receiver));
+            || (delay_ms > SLOW_DELAY_MS && self.slow_receivers.contains(&receiver));
         if delay_ms <= PROMPT_DELAY_MS {
             self.slow_receivers.remove(&receiver);
-        } else if delay_ms > QUEUE_DELAY_TARGET_MS {
+        } else if delay_ms > SLOW_DELAY_MS {
             self.mark_slow_receiver(receiver);
         }
         is_slow_lane.into()
