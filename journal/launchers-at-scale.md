@@ -63,3 +63,24 @@ Measured on synthetic records of `global`: 4.6 million rows, 1,000 hosts, and 4,
 
 `report.json` had the same figures. Much of the remaining time decodes the temporary files, once for each of about 15 passes. Sharing passes would shorten it,
 at the price of checks that are no longer separate. A run on one machine keeps its rows in memory, as it needs them to play.
+
+## A host that fails before time 0
+
+| Option | Verdict |
+| --- | --- |
+| Start after a timeout, whatever is ready | The neighbours of a broken host never drain, and the audit blames them |
+| Each host exits when its channels stay inactive | One unreachable host takes its 80 neighbours with it |
+| Each host names the hosts of its inactive peers, and the first host excludes a greedy vertex cover | Chosen |
+| Barriers through all three observers | It would survive the first host too. But a new ledger needs every replica in any case, so four machines stay essential instead of three |
+
+With 200 launchers, of which one never started and one was killed during the launch, the audit was clean and all payments with a healthy route settled.
+
+The records of `global` exceed what can be copied from a cluster, so each launcher uploads them to the first observer. Nodes were placed by their channel count, which gave the
+hot sender, with 61 channels, a full machine's other nodes. They are now placed by the estimate that already set their priorities.
+
+A silence of over 4 s counted as a fault, so an overloaded launcher excused its nodes' late failures. A paused machine cannot be told from that by its reports, but the
+operator knows what was paused: hence `--faulty-hosts`. A restart and a loss still count by themselves.
+
+Two older reports were examined. A drain of 45 to 55 s while invoices expired had ended with the removal of the WAL count from the test for idleness: with 3,750 such invoices it takes 0.4 s.
+An audit that failed at 4,000 nodes with `--drain-timeout-ms 8000` left no record, and did not recur on 300 overloaded nodes, which drained in 5.0 and 6.0 s. Holds last up to 5 s and their
+deadlines 4 s longer, so the timeout itself is the likely cause.

@@ -29,3 +29,19 @@ Each has a test that failed before its fix.
 - A node does not verify the checksum of a shared `graph_file`, since that would read every page in every process.
 - A node that is funded during its session can still be evicted as an unfunded one, once.
 - The promise check has no hostile relay and no partition between replicas. Only the crates' tests have those.
+
+## The forgery after a memory snapshot (K347)
+
+Three AES-GCM frames with one nonce combine by XOR into a fourth valid one, which a test now shows on a peer connection.
+
+| option | verdict |
+| --- | --- |
+| A signature on every request | A funded identity could fill the signature pool for free, and the relay could still read the frames |
+| A random nonce in each frame | It changes the framing, and the Noise library takes only 64 bits |
+| AES-GCM-SIV on all connections | It derives a key for each frame, which every hop would pay for. Not measured |
+| AES-GCM-SIV where the responder is the ledger | Chosen. Both ends know that from the network id, and nonce 0 stays AES-GCM, so a dial to the wrong server keeps its clear error |
+
+Peer connections still repeat AES-GCM nonces after a memory snapshot. Whoever is on their path can forge what a peer need not sign.
+
+`checks/promises --hostile-relay --ledger-replicas 3` then passed all five scenarios with seed 1. In `faults`, each of its eight actions hit each direction four or five times.
+Its author also wrote that fix.

@@ -15,7 +15,7 @@ use crate::{
         HostGroup,
         observer::{HostStage, Progress},
     },
-    network::{LocalNode, Network, is_usable},
+    network::{LocalNode, Network, compute_poll_interval, is_usable},
 };
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -39,7 +39,7 @@ pub async fn wait_until_drained(
     clock: ScenarioClock,
     deadline: Instant,
 ) -> Result<usize> {
-    let (mut previous_totals, mut interval, mut idle_since_ms) = (Vec::new(), MIN_POLL_INTERVAL, clock.get_time_ms());
+    let (mut previous_totals, start_time, mut idle_since_ms) = (Vec::new(), Instant::now(), clock.get_time_ms());
     loop {
         let start_ms = clock.get_time_ms();
         let lost_peers = Arc::new(hosts.map(|hosts| list_lost_peers(network, hosts)).unwrap_or_default());
@@ -66,8 +66,8 @@ pub async fn wait_until_drained(
         }
         previous_totals = totals;
         let min_interval = hosts.map_or(MIN_POLL_INTERVAL, HostGroup::get_final_report_interval);
-        sleep(if busy_count == 0 { min_interval } else { interval.max(min_interval) }).await;
-        interval = (interval * 3 / 2).min(MAX_POLL_INTERVAL);
+        let busy_interval = compute_poll_interval(min_interval, start_time).min(MAX_POLL_INTERVAL);
+        sleep(if busy_count == 0 { min_interval } else { busy_interval }).await;
     }
 }
 
