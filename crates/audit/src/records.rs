@@ -45,7 +45,7 @@ pub struct RunInfo {
     /// Every honest node had a standby, so none may have lost a record.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_standbys: bool,
-    /// From the launch to time 0.
+    /// From the launch until every channel is usable. On several hosts it starts once all of them have joined.
     pub startup_ms: u64,
     /// From the end of the last phase to the resolution of the last HTLC.
     pub drain_ms: u64,

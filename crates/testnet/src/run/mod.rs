@@ -235,6 +235,8 @@ impl Run {
     ) -> Result<Session> {
         let (network, schedule) = (&launch.network, self.build_schedule(launch));
         let (generator, hosts, mut barrier) = self.create_generator(launch).await?;
+        // The wait for the slowest host to read its rows is no part of the network's start.
+        let start_time = if hosts.is_some() { Instant::now() } else { launch.start_time };
         if let Some((deployment, _)) = launch.deployment {
             network.start_daemons().await?;
             wait_for_all_hosts(network, &mut barrier, deployment.max_missing_host_count > 0, profiler).await?;
@@ -242,7 +244,7 @@ impl Run {
             network.start().await?;
             profiler.record_readiness();
         }
-        let startup_ms = launch.start_time.elapsed().as_millis() as u64;
+        let startup_ms = start_time.elapsed().as_millis() as u64;
         back_up_disks(network, &schedule).await?;
         generator.prepare_rows(&mut barrier).await?;
         Arc::clone(sampler).record_sample(0, true).await;

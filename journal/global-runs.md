@@ -1,0 +1,59 @@
+# `global` on 24 machines in five regions
+
+**Question for a cluster.** The simulator carries the whole scenario with a p50 of 154 ms, a p99 of 454 ms and no slot at its limit, and one machine starts 20,000 nodes. Do 24 machines of
+8 cores carry it over real delays, and does it outlast the loss of a region? No smaller cluster has the cores: 260,000 hops a second at 520 µs need 136.
+
+## The first run never became ready
+
+The leader lost its quorum within 10 s of the first nodes, twice more in the next 40 s, and the others did not hear one replica again. The cores were mostly idle. The replicas' machines had
+sent 12 to 22 million TCP segments in three minutes, of which 1 to 6 million were retransmissions. A machine without a replica in a far region had sent 4 to 6 million, and repeated at most 0.2 million.
+Their network runs in user space, and was saturated. We infer two sources from the logs and the code, and did not capture packets.
+
+| source | size |
+| --- | --- |
+| After one slow second, every node passed its relay and dialled all three replicas, with a new SYN every 400 ms | 60,000 connections, for 19,664 sockets on each replica |
+| A lost trunk ends its streams, and each of them redials at once and then every 400 ms | About 13,000 channel ends on each machine |
+
+Both send at a rate that no answer slows, so the overload outlasts its cause. One machine had not shown it, since loopback has no such limit, and this kernel has no `netem`.
+
+| option for the fallback | verdict |
+| --- | --- |
+| A longer wait for everybody | Tried before, see [relays.md](relays.md). It delays the storm, and does not bound it |
+| The relay says that the ledger is slow | It is untrusted, so the wait still needs a bound, at which all nodes go together |
+| Periodic turns, of which the graph's size sets the period | Chosen. About 1,000 nodes try at once, and a smaller network behaves as before. The price is up to 120 s without a session behind a hostile or paused relay, except for claims |
+
+For the peers, a budget of dials in the host daemon would not depend on the network's size, and would be the better design. We spread the redials by that size, which needed no new request.
+The launcher also starts 64 nodes at a time, the replicas moved off the hubs' machines, and their election timeout rose from 750 to 1,500 ms. None of these was measured apart.
+
+## Where the time goes
+
+[docs/scaling.md](../docs/scaling.md) has the results of the run at `01b7dfcd`. Its limit by cryptography alone is 647,106 payments a second: 192 cores, 60 µs for each hop and 4.94 hops for each payment.
+
+| stage | half; 90%; all hosts done, s | computing | kernel | disk | stolen | idle |
+| --- | --- | ---: | ---: | ---: | ---: | ---: |
+| launch | 74.0; 80.9; 85.9 | 5% | 11% | 1% | 3% | 80% |
+| warm-up, 8 s | 8.9; 9.3; 9.8 | 30% | 27% | 4% | 7% | 32% |
+| baseline, 10 s | 11.4; 12.0; 12.3 | 33% | 29% | 5% | 7% | 26% |
+| attack, 52 s | 53.2; 57.2; 64.6 | 40% | 30% | 4% | 4% | 22% |
+| recovery, 5 s | 5.8; 8.7; 20.8 | 37% | 30% | 5% | 4% | 25% |
+| drain | 4.9; 7.0; 20.1 | 5% | 10% | 2% | 3% | 81% |
+
+About 50 s of the launch precede the first daemon. The launchers then read the rows, and wait for the slowest machine's generator.
+
+| ms | sender's queue | earlier attempts | computing | disk | network | waiting for a write | waiting for a node | response | total |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| typical payment | 5 | 3 | 10 | 25 | 207 | 30 | 60 | 1 | 342 |
+| slowest 1% | 4,695 | 116 | 479 | 24 | 403 | 33 | 995 | 1,089 | 7,834 |
+
+The last hosts were last because of one sender each. The worst, with 1,260 payments a second, had 21,375 of the 25,867 slowest rows. Its driver ran 56% of the time and awaited a core for 35%, on one of the four machines
+of region 1, each with about 1,065 nodes. The hot sender itself had none of them. At `198c2962` it was the whole tail: its driver searched routes, ran 83% of the time at 4,650 payments a second, and queued them for 3 s.
+
+Victims needed a second attempt in 43% of their payments under attack. At 8,000 nodes, before forwarders quoted prepayments, that was 1.6%.
+
+## A region is cut off
+
+At 250 nodes, in five network namespaces with the delay matrix, we took the leader's host off the bridge for 15 s. No payment between the others failed, and their p99 was 803 ms. 7 of 2,000 took over 10 s:
+the election, the ticks' wait of 5 s for the missing nodes, and the claim deadline add up.
+
+At 20,000 nodes and 35,000 payments a second, with a scheduled `isolate` of the leader's region, the others collapsed. A new leader served within 5 s, but 81,116 relayed sessions then ended at their response timeout, and each
+subscribed again. 29,079 direct sessions won against a relay that was honest, which is all that the turns allow. A scheduled isolation also sends that replica's links through the launchers, which a real partition does not.
