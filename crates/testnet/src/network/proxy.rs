@@ -5,7 +5,7 @@ use std::{io, net::Ipv4Addr, pin::pin, time::Duration};
 
 use sablewire_transport::bind_listener;
 use tokio::{
-    io::AsyncWriteExt,
+    io::{AsyncReadExt, AsyncWriteExt},
     net::{
         TcpStream,
         tcp::{ReadHalf, WriteHalf},
@@ -63,12 +63,21 @@ impl LedgerProxy {
 
 async fn relay_connection(mut incoming: TcpStream, route: RelayRoute, mut isolation: watch::Receiver<Vec<bool>>) {
     let is_blocked = |isolation: &Vec<bool>| route.replicas.iter().any(|&replica_index| isolation[replica_index]);
+    // A partition loses the SYN, so the replica must never see a connection whose client has left before its end.
+    let mut early_bytes = Vec::new();
+    while is_blocked(&isolation.borrow_and_update()) {
+        tokio::select! {
+            result = isolation.changed() => if result.is_err() { return },
+            result = incoming.read_buf(&mut early_bytes) => if !matches!(result, Ok(1..)) { return },
+        }
+    }
     let mut transfer = pin!(async {
         // The TCP handshake takes one round trip.
         sleep(route.round_trip).await;
         let mut outgoing = TcpStream::connect(&route.destination).await?;
         incoming.set_nodelay(true)?;
         outgoing.set_nodelay(true)?;
+        outgoing.write_all(&early_bytes).await?;
         let ((client_reader, client_writer), (server_reader, server_writer)) = (incoming.split(), outgoing.split());
         let delay = route.round_trip / 2;
         tokio::try_join!(
@@ -124,8 +133,6 @@ async fn read_chunk(reader: &ReadHalf<'_>) -> io::Result<Vec<u8>> {
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::AsyncReadExt;
-
     use super::*;
 
     /// Returns the client's and the server's end of a connection through a relay of replicas 0 and 1.
@@ -147,6 +154,24 @@ mod tests {
         assert!(tokio::time::timeout(Duration::from_millis(100), server.read_u8()).await.is_err());
         proxy.set_isolated(1, false);
         assert_eq!(server.read_u8().await.unwrap(), 7);
+    }
+
+    #[tokio::test]
+    async fn only_a_connection_that_outlasts_the_isolation_reaches_the_replica() {
+        let (mut proxy, listener) = (LedgerProxy::new(1), bind_listener((Ipv4Addr::LOCALHOST, 0).into()).unwrap());
+        let destination = listener.local_addr().unwrap().to_string();
+        let address =
+            proxy.add_relay(RelayRoute { destination, replicas: [0; 2], round_trip: Duration::ZERO }).unwrap();
+        proxy.set_isolated(0, true);
+        let mut abandoned = TcpStream::connect(&address).await.unwrap();
+        let mut client = TcpStream::connect(&address).await.unwrap();
+        abandoned.write_u8(1).await.unwrap();
+        client.write_u8(2).await.unwrap();
+        abandoned.shutdown().await.unwrap();
+        let result = tokio::time::timeout(Duration::from_secs(60), abandoned.read_u8()).await;
+        assert!(result.expect("the relay closes the connection").is_err());
+        proxy.set_isolated(0, false);
+        assert_eq!(listener.accept().await.unwrap().0.read_u8().await.unwrap(), 2);
     }
 
     #[tokio::test]
