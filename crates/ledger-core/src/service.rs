@@ -13,7 +13,7 @@ use sablewire_proto::{
     graph::MAX_ADDRESS_BYTES,
     ledger::{
         Account, Heartbeat, LedgerEvent, LedgerRequest, MAX_PREDECESSOR_COUNT, Operation, Receipt, RegistryAnswer,
-        StandbyEvent, StandbyRecord, StandbyRequest,
+        StandbyEvent, StandbyRecord, StandbyRequest, SubscribedRecords,
     },
     proof::{ExpiryStatement, HashLock, MAX_STATEMENT_LOCK_COUNT, Signed},
 };
@@ -278,17 +278,24 @@ impl LedgerService {
                 self.ownership.keep_node(remote_id, connection_id, challenger, &mut self.events);
                 None
             }
-            LedgerRequest::Subscribe { node_id, late_settle_count } => {
+            LedgerRequest::Subscribe { node_id, late_settle_count }
+            | LedgerRequest::Resubscribe { node_id, late_settle_count, .. } => {
                 if let Some(previous_id) = connection.subscription.replace(node_id) {
                     self.subscriptions.remove(&(previous_id, connection_id));
                 }
                 self.subscriptions.insert((node_id, connection_id));
                 let rules = LedgerEvent::ChannelRules(self.state.get_channel_rules(&node_id));
-                let channels = LedgerEvent::Channels(self.state.find_channels(node_id).cloned().collect());
                 let grants = self.state.list_peers(node_id).filter_map(|peer| self.state.get_grant(&peer));
-                let grants: Vec<_> = grants.cloned().collect();
-                let grants = (!grants.is_empty()).then_some(LedgerEvent::PeerGrants(grants));
-                let events = [rules].into_iter().chain(grants).chain([channels]);
+                let mut channels: Vec<_> = self.state.find_channels(node_id).cloned().collect();
+                channels.sort_by_key(|channel| channel.scid);
+                let records = SubscribedRecords { grants: grants.cloned().collect(), channels };
+                let record_events = match request {
+                    LedgerRequest::Resubscribe { digest, .. } if digest == records.compute_digest() => {
+                        vec![LedgerEvent::RecordsUnchanged]
+                    }
+                    _ => records.into_events().collect(),
+                };
+                let events = [rules].into_iter().chain(record_events);
                 let events = events.chain(build_late_settles(&self.state, node_id, late_settle_count as usize));
                 self.events.extend(events.map(|event| (connection_id, event)));
                 None

@@ -5,6 +5,7 @@ mod backoff;
 mod claims;
 mod leader_search;
 mod route;
+mod subscription;
 mod turns;
 
 use std::{collections::VecDeque, io, sync::Arc, time::Duration};
@@ -25,7 +26,7 @@ pub use self::{
     admin::{AdminClient, AdminError},
     leader_search::{ClientKind, LeaderSearch},
 };
-use self::{claims::ClaimBypass, route::RouteSelector};
+use self::{claims::ClaimBypass, route::RouteSelector, subscription::SubscriptionCache};
 use crate::protocol::{CheckpointStatement, ClientCheckpoint, MAX_RESPONSE_BYTES, SessionRequest};
 
 /// Bounds the time until the next attempt on an unresponsive replica.
@@ -65,12 +66,16 @@ struct Session {
     response_deadline: Instant,
     /// On a relayed session, the nonce that stands for the `sent_at` of each unanswered heartbeat.
     heartbeat_nonces: VecDeque<(Timestamp, Timestamp)>,
+    has_subscribed: bool,
+    /// The cached records that the ledger has confirmed, until they are delivered.
+    confirmed_events: VecDeque<LedgerEvent>,
 }
 
 /// A reconnecting client without a task of its own: it makes progress while [`Self::receive_event`] is polled.
 pub struct LedgerClient {
     routes: RouteSelector,
     claims: ClaimBypass,
+    subscription: SubscriptionCache,
     response_timeout: Duration,
     state: ClientState,
     checkpoint: ClientCheckpoint,
@@ -82,6 +87,7 @@ impl LedgerClient {
         Self {
             routes: RouteSelector::new(Arc::new(Replicas::new(keyring, network_id, addresses)), Vec::new()),
             claims: ClaimBypass::default(),
+            subscription: SubscriptionCache::default(),
             response_timeout: MIN_RESPONSE_TIMEOUT,
             state: ClientState::Connecting,
             checkpoint: ClientCheckpoint::None,
@@ -148,7 +154,7 @@ impl LedgerClient {
                 | LedgerRequest::QueryRegistry { .. }
         ) {
             if session.request_times.is_empty() {
-                session.response_deadline = Instant::now() + self.response_timeout;
+                session.response_deadline = Instant::now() + self.routes.extend_timeout(self.response_timeout);
                 self.routes.set_oldest_request_time(Some(Instant::now()));
             }
             session.request_times.push_back(Instant::now());
@@ -162,6 +168,13 @@ impl LedgerClient {
                     .connection
                     .writer
                     .enqueue_value(&LedgerRequest::Heartbeat { sent_at: nonce, graph_version: u64::MAX });
+            }
+            LedgerRequest::Subscribe { node_id, late_settle_count } => {
+                let is_first = !std::mem::replace(&mut session.has_subscribed, true);
+                let digest = is_first.then(|| self.subscription.offer_records()).flatten();
+                let short_request =
+                    digest.map(|digest| LedgerRequest::Resubscribe { node_id, late_settle_count, digest });
+                session.connection.writer.enqueue_value(short_request.as_ref().unwrap_or(request));
             }
             _ => session.connection.writer.enqueue_value(request),
         }
@@ -185,6 +198,10 @@ impl LedgerClient {
             match self.receive_any_event().await {
                 Some(ClientEvent::Event(LedgerEvent::Registry(answer)))
                     if self.claims.confirm_probe(answer.request_id) => {}
+                Some(ClientEvent::Event(event)) => {
+                    self.subscription.observe_event(&event);
+                    return ClientEvent::Event(event);
+                }
                 Some(event) => return event,
                 None => {}
             }
@@ -192,7 +209,7 @@ impl LedgerClient {
     }
 
     async fn receive_any_event(&mut self) -> Option<ClientEvent> {
-        let Self { routes, claims, state, checkpoint, response_timeout } = self;
+        let Self { routes, claims, subscription, state, checkpoint, response_timeout } = self;
         let replicas = Arc::clone(&routes.replicas);
         let send_claims = claims.send_overdue_claims(&replicas, checkpoint);
         let ClientState::Connected(session) = state else {
@@ -209,10 +226,15 @@ impl LedgerClient {
                 request_times: VecDeque::new(),
                 heartbeat_nonces: VecDeque::new(),
                 response_deadline: Instant::now(),
+                has_subscribed: false,
+                confirmed_events: VecDeque::new(),
             };
             *state = ClientState::Connected(Box::new(session));
             return Some(ClientEvent::Connected);
         };
+        if let Some(event) = session.confirmed_events.pop_front() {
+            return Some(ClientEvent::Event(event));
+        }
         let Connection { reader, writer, .. } = &mut session.connection;
         let result = tokio::select! {
             biased;
@@ -235,7 +257,12 @@ impl LedgerClient {
             {
                 *requested_at = session.redeem_nonce(*requested_at)?;
             }
-            accept_statement(checkpoint, statement).map(|()| event)
+            accept_statement(checkpoint, statement)?;
+            if event.take_if(|event| matches!(event, LedgerEvent::RecordsUnchanged)).is_some() {
+                session.confirmed_events = (subscription.take_offered_events())
+                    .ok_or_else(|| io::Error::other("RecordsUnchanged answers no Resubscribe of this session"))?;
+            }
+            Ok(event)
         };
         match result.and_then(accept_message) {
             Ok(event) => {
@@ -262,7 +289,7 @@ impl LedgerClient {
                     // The others can be unsolicited, so they do not show that requests arrive.
                     _ => return Some(ClientEvent::Event(event)),
                 }
-                session.response_deadline = Instant::now() + lease_duration + *response_timeout;
+                session.response_deadline = Instant::now() + lease_duration + routes.extend_timeout(*response_timeout);
                 routes.set_oldest_request_time(session.request_times.front().copied());
                 Some(ClientEvent::Event(event))
             }

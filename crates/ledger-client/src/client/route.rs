@@ -21,6 +21,9 @@ use crate::protocol::SessionRequest;
 
 /// A relayed request that is unanswered for this long starts the direct attempts.
 pub(super) const RELAY_RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The least wait for an answer on a relayed session of a large network. A slow ledger delays all sessions at once, and their
+/// replacements would prolong that. A relay that loses the leader ends its sessions itself, and a silent one is bypassed.
+const MIN_SHARED_RESPONSE_TIMEOUT: Duration = Duration::from_secs(32);
 /// The longest wait for a session through a silent relay, and through one that reports a busy or absent ledger. Shorter
 /// waits multiply the handshakes after a failover, and a node with a claim does not wait. See journal/relays.md.
 const MAX_SILENT_WAIT: Duration = Duration::from_secs(2);
@@ -96,6 +99,11 @@ impl RouteSelector {
 
     pub fn is_relayed(&self) -> bool {
         matches!(self.route, Route::Relayed { .. })
+    }
+
+    /// Returns how long the current session may leave a request unanswered, if a direct one may for `timeout`.
+    pub fn extend_timeout(&self, timeout: Duration) -> Duration {
+        if self.is_relayed() && self.turns.has_gaps() { timeout.max(MIN_SHARED_RESPONSE_TIMEOUT) } else { timeout }
     }
 
     /// Returns a session that replaces the current one, if any. Cancel-safe.

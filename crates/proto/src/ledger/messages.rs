@@ -304,6 +304,9 @@ pub enum LedgerRequest {
     /// A `Submit` of claims on a second connection of the node's process. Ignored unless that process has the stored grant and disk
     /// token, so that a superseded process cannot use it.
     SubmitAsOwner { instance_id: InstanceId, disk_tokens: DiskTokenPair, transaction: Box<Signed<Transaction>> } = 11,
+    /// A `Subscribe` from a client that has the [`super::SubscribedRecords`] with `digest`. If those are current,
+    /// [`LedgerEvent::RecordsUnchanged`] replaces their events.
+    Resubscribe { node_id: NodeId, late_settle_count: u64, digest: [u8; 32] } = 40,
 }
 
 /// The sums of an account's transfers, modulo 2^64.
@@ -430,4 +433,6 @@ pub enum LedgerEvent {
     TokenGeneration(u32) = 13,
     /// The process that has the stored grant of the connection's node.
     GrantedInstance(Option<InstanceId>) = 14,
+    /// Answers [`LedgerRequest::Resubscribe`]. The client delivers its own copy of the records instead.
+    RecordsUnchanged = 40,
 }

@@ -8,6 +8,7 @@ mod messages;
 mod parameters;
 mod standby;
 mod status;
+mod subscription;
 mod watchtower;
 
 pub use channel_record::ChannelRecord;
@@ -18,4 +19,5 @@ pub use messages::*;
 pub use parameters::{GenesisError, LedgerParameters, SHORT_DISPUTE_WINDOW_TICKS, compute_outage_tolerance_ticks};
 pub use standby::{DiskClaim, Member, SessionId, StandbyEvent, StandbyRecord, StandbyRequest, Succession};
 pub use status::{AccountRecord, TransactionCounts};
+pub use subscription::SubscribedRecords;
 pub use watchtower::PeerEvidence;

@@ -1,5 +1,7 @@
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use sablewire_ledger_client::{ClientKind, LeaderSearch, Replicas};
-use sablewire_proto::{Preimage, Tick, lock::Opening};
+use sablewire_proto::{Preimage, Tick, graph::ChannelPolicy, lock::Opening};
 use sablewire_transport::{ConnectionRequest, MAX_RETURN_DELAY, Multiplexer, Stream, bind_listener};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -52,6 +54,45 @@ fn spawn_hostile_relay(relay_address: SocketAddr, behavior: watch::Receiver<Beha
         }
     });
     address
+}
+
+/// Returns the address of a relay for one node at a time, whose answers take `time_per_byte`, and the count of those bytes.
+fn spawn_metered_relay(relay_address: SocketAddr, time_per_byte: Duration) -> (SocketAddr, Arc<AtomicUsize>) {
+    let (listener, byte_count) = (bind_listener(([127, 0, 0, 1], 0).into()).unwrap(), Arc::<AtomicUsize>::default());
+    let result = (listener.local_addr().unwrap(), byte_count.clone());
+    tokio::spawn(async move {
+        loop {
+            let (mut node_reader, mut node_writer) = listener.accept().await.unwrap().0.into_split();
+            let (mut relay_reader, mut relay_writer) = TcpStream::connect(relay_address).await.unwrap().into_split();
+            let copy_answers = async {
+                let mut buffer = [0; 4096];
+                while let length @ 1.. = relay_reader.read(&mut buffer).await? {
+                    byte_count.fetch_add(length, Ordering::Relaxed);
+                    sleep(time_per_byte * length as u32).await;
+                    node_writer.write_all(&buffer[..length]).await?;
+                }
+                std::io::Result::Ok(())
+            };
+            tokio::select! {
+                _ = tokio::io::copy(&mut node_reader, &mut relay_writer) => {}
+                _ = copy_answers => {}
+            }
+        }
+    });
+    result
+}
+
+/// Returns the events up to the next channel records. It panics if the session ends first.
+async fn receive_through_channels(node: &mut Node) -> Vec<LedgerEvent> {
+    let mut events = Vec::new();
+    while !matches!(events.last(), Some(LedgerEvent::Channels(_))) {
+        match timeout(TIMEOUT, node.client.receive_event()).await.unwrap() {
+            ClientEvent::Event(LedgerEvent::Heartbeat(_)) => {}
+            ClientEvent::Event(event) => events.push(event),
+            event => panic!("unexpected event {event:?}"),
+        }
+    }
+    events
 }
 
 async fn copy_bytes(
@@ -115,6 +156,64 @@ async fn records_beyond_a_streams_window_arrive_while_another_stream_is_stalled(
             }
         }
     }
+}
+
+#[tokio::test]
+async fn new_session_downloads_the_subscribed_records_only_if_they_have_changed() {
+    let fixture = Fixture::start(1, 32).await;
+    let (address, byte_count) = spawn_metered_relay(fixture.relay_address, Duration::ZERO);
+    let (mut node, mut peer) = (fixture.create_node(0, address), fixture.create_node(1, fixture.relay_address));
+    peer.wait_for_heartbeat(true).await;
+    let resubscribe = async |node: &mut Node| {
+        node.client.disconnect();
+        node.wait_for_heartbeat(true).await;
+        byte_count.store(0, Ordering::Relaxed);
+        node.client.send_request(&LedgerRequest::Subscribe { node_id: node.keys.node_id(), late_settle_count: 0 });
+        (receive_through_channels(node).await, byte_count.load(Ordering::Relaxed) > 10_000)
+    };
+    let mut change_policy = async |scid| {
+        let policy = ChannelPolicy { max_htlc_count: 7, ..ChannelPolicy::default() };
+        peer.submit_operation(Operation::UpdatePolicy { scid: Scid(scid), policy });
+        while !matches!(peer.client.receive_event().await, ClientEvent::Event(LedgerEvent::Receipt { .. })) {}
+    };
+    let count_changes = |events: &[LedgerEvent]| match events {
+        [LedgerEvent::ChannelRules(_), LedgerEvent::PeerGrants(grants), LedgerEvent::Channels(records)] => {
+            assert_eq!((grants.len(), records.len() as u64), (1, CHANNEL_COUNT));
+            records.iter().filter(|record| record.policies[1].is_some_and(|policy| policy.max_htlc_count == 7)).count()
+        }
+        _ => panic!("unexpected events {events:?}"),
+    };
+    let (expected_events, is_downloaded) = resubscribe(&mut node).await;
+    assert_eq!((count_changes(&expected_events), is_downloaded), (0, true));
+    assert_eq!(resubscribe(&mut node).await, (expected_events, false));
+
+    change_policy(5).await;
+    receive_through_channels(&mut node).await;
+    let (events, is_downloaded) = resubscribe(&mut node).await;
+    assert_eq!((count_changes(&events), is_downloaded), (1, false), "the client has received the change");
+
+    node.client.disconnect();
+    change_policy(6).await;
+    for expected_download in [true, false] {
+        let (events, is_downloaded) = resubscribe(&mut node).await;
+        assert_eq!((count_changes(&events), is_downloaded), (2, expected_download));
+    }
+}
+
+#[tokio::test]
+async fn node_of_a_large_network_keeps_its_session_through_a_slow_relay() {
+    let fixture = Fixture::start(1, 32).await;
+    // The 100 kB of records take over 6 s.
+    let (address, _) = spawn_metered_relay(fixture.relay_address, Duration::from_micros(64));
+    let keys = create_keys(0);
+    let client = LedgerClient::new(keys.clone(), get_network_id(), Vec::new()).with_relays(vec![address.to_string()]);
+    let mut node = Node { client, keys };
+    node.client.set_node_count(20_000);
+    node.wait_for_heartbeat(true).await;
+    node.client.send_request(&LedgerRequest::Subscribe { node_id: node.keys.node_id(), late_settle_count: 0 });
+    node.client.send_request(&LedgerRequest::QueryRegistry { request_id: 1, locks: Vec::new() });
+    receive_through_channels(&mut node).await;
+    assert!(matches!(node.client.receive_event().await, ClientEvent::Event(LedgerEvent::Registry(_))));
 }
 
 #[tokio::test]

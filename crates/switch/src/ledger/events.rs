@@ -41,6 +41,8 @@ impl Switch {
             }
             // The driver replicates the records, and owns the API.
             LedgerEvent::Standby(_) | LedgerEvent::TokenGeneration(_) => {}
+            // The ledger's client replaces it with the records.
+            LedgerEvent::RecordsUnchanged => {}
             // An answer to a request of an earlier connection must not make the session ready.
             _ if !self.ledger.is_subscribed() => {}
             LedgerEvent::ChannelRules(rules) => self.publish_channel_rules(&rules),
