@@ -134,6 +134,8 @@ pub struct Direction {
     pub restored_release_ids: Option<Vec<HtlcId>>,
     /// What the ledger has accepted in a force-close.
     pub submitted_evidence: Vec<DirectionEvidence>,
+    /// The last proof that the ledger has accepted from the payee's watchtower.
+    pub watchtower_proof: Option<Proof>,
     /// The author of each submission, and whether it declared itself stale.
     pub submitters: Vec<(NodeIndex, bool)>,
     /// The settles and upfront fees that the payer has listed with each of its submissions.
@@ -160,6 +162,7 @@ impl Direction {
             lost_histories: Vec::new(),
             restored_release_ids: Some(Vec::new()),
             submitted_evidence: Vec::new(),
+            watchtower_proof: None,
             submitters: Vec::new(),
             submitted_updates: Vec::new(),
         }
@@ -259,6 +262,23 @@ impl Direction {
             copy.proof = Proof::initial(self.scid, copy.proof.header.body.payer);
         }
         copies
+    }
+
+    /// Marks the HTLCs as paid that the payout has paid to the absent payee by its watchtower's proof.
+    pub fn record_watchtower_payout(&mut self, world: &World) {
+        let Some(proof) = &self.watchtower_proof else { return };
+        let (header, copies) = (proof.header.body, &self.submitted_evidence);
+        let is_older = |other: ProofHeader| other.sequence < header.sequence && other.transferred <= header.transferred;
+        if self.submitters.iter().all(|(node, _)| *node != self.payee)
+            && copies
+                .iter()
+                .all(|copy| is_older(copy.proof.header.body) && copy.release.body.sequence <= header.sequence)
+        {
+            for record in self.htlcs.iter_mut().filter(|record| proof.htlcs.contains(&record.htlc)) {
+                record.is_paid |= record.is_registered_in_time(world)
+                    && copies.iter().all(|copy| !copy.release.body.contains(record.htlc.id));
+            }
+        }
     }
 
     /// Returns whether the channel was paid out by evidence from before the add of `record`.

@@ -61,6 +61,7 @@ impl Checker {
                         .list_valued_evidence()
                         .iter()
                         .for_each(|copy| direction.record_surviving_proof(&copy.proof.header.body));
+                    direction.record_watchtower_payout(world);
                 }
             } else if self.is_reliable(record.scid) {
                 self.check_submitted_proofs(record.scid)?;

@@ -460,6 +460,10 @@ impl Checker {
                 Operation::RegisterPreimages(claims) if !self.is_honest(node_indices[&transaction.author]) => {
                     self.cheater_locks.extend(claims.iter().map(|claim| claim.opening.compute_lock_hash()));
                 }
+                Operation::WatchtowerResponse { scid, evidence } => {
+                    let direction = self.get_direction_mut((*scid, evidence.proof.header.body.payer));
+                    direction.watchtower_proof = Some(evidence.proof.clone());
+                }
                 _ => {}
             }
             let Operation::ForceClose { scid, evidence, recent_updates, is_stale, .. } = &transaction.operation else {
