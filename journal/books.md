@@ -30,3 +30,6 @@ Dates are not forced to rise, because one wrong step ahead would then spoil ever
 
 The check first ran the network for further heartbeats after the outcome check, which had already closed the checker's histories. Five of 6,000 seeds then failed on an unrelated property.
 The wait is now part of the drain.
+
+A forward that the node had paid counted as funds until its payer paid or it was given up. A payer that has lost its data can leave a detached HTLC undecided indefinitely
+(seeds 113722 and 117578), and the books then overstated the funds. Such a debt is now the movement `unpaid_forwards`.

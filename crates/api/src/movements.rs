@@ -38,6 +38,8 @@ pub enum MovementKind {
     SpliceOut = 12,
     /// The difference between the funds and the other movements, after a data loss or a peer's misconduct.
     Adjustment = 13,
+    /// The change of what the node has paid for detached forwards and has not yet received from their payers.
+    UnpaidForwards = 14,
 }
 
 /// A change of the node's funds, which are its ledger account and its share of its unclosed channels.

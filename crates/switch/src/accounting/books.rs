@@ -27,6 +27,7 @@ pub(crate) struct BooksRecord {
     summed_totals: [Msat; 4],
     ledger_fees: Msat,
     transfers: TransferTotals,
+    unpaid_forwards: Msat,
 }
 
 pub(crate) struct Books {
@@ -141,6 +142,16 @@ impl Books {
             add_movement(MovementKind::TransferOut, -sent_msat, None);
         }
         add_movement(MovementKind::LedgerFees, -compute_increase(ledger_fees.0, previous.ledger_fees.0), None);
+    }
+
+    /// `amount` is what the node has paid for the detached forwards that their payers still owe.
+    pub fn book_unpaid_forwards(&mut self, totals: &Totals, amount: Msat) {
+        let amount_msat = to_signed(self.record.unpaid_forwards) - to_signed(amount);
+        if amount_msat != 0 {
+            (self.record.unpaid_forwards, self.is_changed) = (amount, true);
+            let kind = MovementKind::UnpaidForwards;
+            self.add_movement(totals, Movement { kind, amount_msat, ..Movement::default() });
+        }
     }
 
     pub fn record(&self) -> &BooksRecord {

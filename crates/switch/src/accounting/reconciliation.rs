@@ -85,11 +85,10 @@ impl Switch {
         {
             return;
         }
-        let balance_msat = accounting.books.compute_balance_msat(&totals);
         let mut funds_msat = to_signed(heartbeat.account.balance_msat + accounting.prebooked_fee());
-        let mut is_exact = true;
+        let (mut is_exact, mut unpaid_forwards) = (true, Msat::ZERO);
         for link in self.state.links.iter() {
-            funds_msat += self.measure_channel_funds(link, &mut is_exact);
+            funds_msat += self.measure_channel_funds(link, &mut is_exact, &mut unpaid_forwards);
         }
         funds_msat += to_signed(self.state.payments.sum_unbooked_parts());
         // The settle is signed or paid, and is booked once it is confirmed.
@@ -107,7 +106,8 @@ impl Switch {
             };
         }
         let accounting = &mut self.state.accounting;
-        match balance_msat {
+        accounting.books.book_unpaid_forwards(&totals, unpaid_forwards);
+        match accounting.books.compute_balance_msat(&totals) {
             None => accounting.books.open_books(&totals, funds_msat),
             Some(_) if !is_exact => return,
             Some(balance_msat) if balance_msat != funds_msat => {
@@ -121,7 +121,8 @@ impl Switch {
 
     /// Returns what the books should have for `link`: the node's share of it, corrected for the HTLCs that are booked earlier
     /// or later than they change the proofs. Clears `is_exact` if a change of the account may be booked in part.
-    fn measure_channel_funds(&self, link: &Link, is_exact: &mut bool) -> i64 {
+    /// Adds to `unpaid_forwards` what the payer of a detached HTLC owes, since it can do so indefinitely.
+    fn measure_channel_funds(&self, link: &Link, is_exact: &mut bool, unpaid_forwards: &mut Msat) -> i64 {
         let (info, channel, circuits) = (link.info(), link.channel(), &self.state.circuits);
         let [received, sent] = [&channel.incoming, &channel.outgoing].map(|side| side.proof.header.body.transferred.0);
         let share_msat = (info.record.compute_funding()[info.side.index()] as i64)
@@ -132,7 +133,12 @@ impl Switch {
             funds_msat -= to_signed(incoming.unbooked_fee.unwrap_or_default());
             funds_msat += to_signed(match incoming.successor {
                 _ if incoming.is_paid() && incoming.placement == Placement::InChannel => incoming.htlc.amount,
-                Successor::Prepaid { amount, .. } if !incoming.is_paid() => amount,
+                _ if incoming.is_paid() => Msat::ZERO,
+                Successor::Prepaid { amount, .. } if incoming.placement == Placement::Detached => {
+                    *unpaid_forwards += amount;
+                    Msat::ZERO
+                }
+                Successor::Prepaid { amount, .. } => amount,
                 _ => Msat::ZERO,
             });
             *is_exact &= !matches!(incoming.successor, Successor::Carrier);

@@ -13,7 +13,7 @@ use crate::{
 #[derive(clap::Args)]
 pub struct Arguments {
     /// opening_balance, receipt, payment, attempt_fees, routing_income, surplus, ledger_fees, transfer_in, transfer_out,
-    /// channel_open, channel_close, splice_in, splice_out or adjustment.
+    /// channel_open, channel_close, splice_in, splice_out, unpaid_forwards or adjustment.
     #[arg(long, value_parser = parse_variant::<MovementKind>)]
     kind: Option<MovementKind>,
     /// Write all matching movements as CSV.
