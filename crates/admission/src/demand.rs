@@ -2,14 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::decay::{Decay, DecayingSum};
-
-/// A payment counts with at most this part of the balance, so that a few large payments are not a regular demand.
-pub(crate) const MAX_PAYMENT_SHARE: f64 = 0.02;
-/// The estimate is this multiple of the expected volume, because a jam takes a part of the reserve too.
-const SAFETY_FACTOR: f64 = 2.0;
-/// The estimate includes this many of the past payments whatever their rate, for infrequent customers.
-const MIN_PAYMENT_COUNT: f64 = 20.0;
+use crate::{
+    decay::{Decay, DecayingSum},
+    tuning::TUNING,
+};
 
 /// The HTLCs that an outgoing peer has fulfilled, however slowly. The node's own payments count.
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -23,7 +19,7 @@ pub(crate) struct Demand {
 impl Demand {
     /// Records `payment_count` payments of `amount_msat` each, out of a balance of `balance_msat`.
     pub fn record_payments(&mut self, payment_count: f64, amount_msat: f64, balance_msat: f64, decay: Decay) {
-        let volume_msat = payment_count * amount_msat.min(MAX_PAYMENT_SHARE * balance_msat);
+        let volume_msat = payment_count * amount_msat.min(TUNING.max_payment_share * balance_msat);
         self.payment_count.add_value(decay, payment_count);
         self.volume_msat.add_value(decay, volume_msat);
         let weight = volume_msat / self.volume_msat.get_value(decay).max(f64::MIN_POSITIVE);
@@ -40,20 +36,22 @@ impl Demand {
 
     /// Returns the part of the estimate that does not depend on the rate.
     pub fn estimate_min_volume_msat(&self, decay: Decay) -> f64 {
-        self.volume_msat.get_value(decay) / (self.payment_count.get_value(decay) / MIN_PAYMENT_COUNT).max(1.0)
+        self.volume_msat.get_value(decay)
+            / (self.payment_count.get_value(decay) / TUNING.min_demand_payment_count).max(1.0)
     }
 
     /// Returns an upper estimate of what the customers pay within `duration_ms`. It is 0 without a past payment.
     pub fn estimate_volume_msat(&self, duration_ms: f64, decay: Decay) -> f64 {
         // A few recent payments do not establish a rate, so n payments are extrapolated to at most n windows.
         let window_count = (duration_ms / self.compute_window_ms(decay)).min(self.payment_count.get_value(decay));
-        self.estimate_min_volume_msat(decay) + SAFETY_FACTOR * window_count * self.volume_msat.get_value(decay)
+        self.estimate_min_volume_msat(decay)
+            + TUNING.demand_safety_factor * window_count * self.volume_msat.get_value(decay)
     }
 
     /// Returns the volume that is expected within `duration_ms`, without a safety factor. It is 0 up to
-    /// `MIN_PAYMENT_COUNT` past payments.
+    /// `min_demand_payment_count` past payments.
     pub fn estimate_regular_volume_msat(&self, duration_ms: f64, decay: Decay) -> f64 {
-        let max_window_count = (self.payment_count.get_value(decay) - MIN_PAYMENT_COUNT).max(0.0);
+        let max_window_count = (self.payment_count.get_value(decay) - TUNING.min_demand_payment_count).max(0.0);
         (duration_ms / self.compute_window_ms(decay)).min(max_window_count) * self.volume_msat.get_value(decay)
     }
 

@@ -5,7 +5,7 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{headroom::LONG_EXPIRY_TICKS, usage::Usage};
+use crate::{tuning::TUNING, usage::Usage};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[derive(schemars::JsonSchema)]
@@ -98,7 +98,8 @@ impl Refusal {
             Rule::AmountLimit => format!("an amount that is {deficit} msat lower"),
             Rule::HoldLimit => {
                 format!(
-                    "an expiry within {LONG_EXPIRY_TICKS} ticks, or {deficit} msat less in flight, this HTLC included"
+                    "an expiry within {} ticks, or {deficit} msat less in flight, this HTLC included",
+                    TUNING.long_expiry_ticks
                 )
             }
             Rule::GeneralBucket | Rule::CongestionBucket => {

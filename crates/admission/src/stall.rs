@@ -1,11 +1,6 @@
 //! The stall factor, which multiplies the ranks and prices of a pair that has stopped fulfilling.
 
-use crate::usage::Change;
-
-/// Added to the mean hold before a wait counts as a stall.
-const STALL_TOLERANCE_MS: f64 = 10.0;
-/// The pending HTLCs beyond the usual ones that add 1 to the backlog factor of an idle channel.
-const BACKLOG_STEP_COUNT: f64 = 8.0;
+use crate::{tuning::TUNING, usage::Change};
 
 /// Counts a set of pending HTLCs of one pair.
 pub(crate) struct Progress {
@@ -41,7 +36,7 @@ impl Progress {
     /// `concurrency` lags seconds behind a burst that settles, so the step grows with it.
     pub fn compute_backlog_factor(&self, max_count: u32, concurrency: f64, usual_count: f64) -> f64 {
         let excess_count = f64::from(self.pending_count.min(max_count)) - (concurrency + usual_count);
-        excess_count / BACKLOG_STEP_COUNT / (1.0 + concurrency)
+        excess_count / TUNING.backlog_step_count / (1.0 + concurrency)
     }
 
     /// Returns a factor from 1 that grows with the wait for a fulfill beyond `mean_hold_ms`, and with the unanswered
@@ -52,7 +47,8 @@ impl Progress {
             return 1.0;
         }
         let unanswered_count = f64::from(self.unanswered_count);
-        let wait_ratio = now_ms.saturating_sub(self.unanswered_since_ms) as f64 / (STALL_TOLERANCE_MS + mean_hold_ms);
+        let wait_ratio =
+            now_ms.saturating_sub(self.unanswered_since_ms) as f64 / (TUNING.stall_tolerance_ms + mean_hold_ms);
         (wait_ratio * wait_ratio).max(1.0 + (unanswered_count - usual_count).max(0.0))
     }
 }

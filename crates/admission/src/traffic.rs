@@ -7,19 +7,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{
     decay::{Decay, DecayingSum},
     demand::Demand,
+    tuning::TUNING,
     types::Grant,
 };
 
-/// The means of a channel follow about this many payments.
-const WINDOW_PAYMENT_COUNT: f64 = 1000.0;
-const CONCURRENCY_HALF_LIFE_MS: f64 = 3000.0;
-/// A hold is usual up to this multiple of the mean, plus `HOLD_TOLERANCE_MS`.
-const USUAL_HOLD_FACTOR: f64 = 4.0;
-const HOLD_TOLERANCE_MS: f64 = 50.0;
-/// A payment counts in full from this part of the node's typical amount.
-const FULL_WEIGHT_SHARE: f64 = 0.5;
-/// The first payments all count towards the typical amount, so that one outlier cannot set it.
-const INITIAL_PAYMENT_COUNT: f64 = 8.0;
 /// Precedes an encoded `Demand`. Version 0.1.0 stored the mean balance at that offset, as an `f64`. These bits are a
 /// NaN, which Borsh never writes.
 const DEMAND_TAG: u64 = u64::MAX;
@@ -38,7 +29,7 @@ pub(crate) struct Traffic {
 
 impl Traffic {
     fn compute_max_usual_hold_ms(&self) -> f64 {
-        HOLD_TOLERANCE_MS + USUAL_HOLD_FACTOR * self.mean_hold_ms
+        TUNING.hold_tolerance_ms + TUNING.usual_hold_factor * self.mean_hold_ms
     }
 
     /// Returns 1 for a usual hold, and less in inverse proportion to a longer one.
@@ -53,8 +44,8 @@ impl Traffic {
 
     /// Returns the mean number of these payments that were recently pending, by Little's law.
     pub fn compute_concurrency(&self, now_ms: u64) -> f64 {
-        let decay = Decay { now_ms, half_life_ms: CONCURRENCY_HALF_LIFE_MS };
-        self.recent_hold_ms.get_value(decay) * std::f64::consts::LN_2 / CONCURRENCY_HALF_LIFE_MS
+        let decay = Decay { now_ms, half_life_ms: TUNING.concurrency_half_life_ms };
+        self.recent_hold_ms.get_value(decay) * std::f64::consts::LN_2 / TUNING.concurrency_half_life_ms
     }
 
     /// `significance` is below 1 for a tiny amount. It scales the payment's effect on the mean hold, and
@@ -62,7 +53,7 @@ impl Traffic {
     pub fn record_payment(&mut self, grant: &Grant, significance: f64, hold_ms: f64, now_ms: u64) {
         let promptness = self.compute_promptness(hold_ms);
         let (weight, amount_msat) = (promptness * promptness, grant.amount_msat as f64);
-        self.payment_count = (self.payment_count + weight).min(WINDOW_PAYMENT_COUNT);
+        self.payment_count = (self.payment_count + weight).min(TUNING.window_payment_count);
         for (mean, sample, weight) in [
             (&mut self.mean_hold_ms, hold_ms, weight * significance),
             (&mut self.mean_amount_msat, amount_msat, weight),
@@ -71,18 +62,19 @@ impl Traffic {
             *mean += (sample - *mean) * weight / self.payment_count;
         }
         let weight = if promptness < 1.0 { weight * significance } else { 1.0 };
-        self.recent_hold_ms.add_value(Decay { now_ms, half_life_ms: CONCURRENCY_HALF_LIFE_MS }, weight * hold_ms);
+        self.recent_hold_ms
+            .add_value(Decay { now_ms, half_life_ms: TUNING.concurrency_half_life_ms }, weight * hold_ms);
     }
 
     pub fn merge_traffic(&mut self, other: Self, half_life_ms: f64) {
         let payment_count = self.payment_count + other.payment_count;
         let weight = other.payment_count / payment_count.max(f64::MIN_POSITIVE);
-        self.payment_count = payment_count.min(WINDOW_PAYMENT_COUNT);
+        self.payment_count = payment_count.min(TUNING.window_payment_count);
         self.mean_hold_ms += weight * (other.mean_hold_ms - self.mean_hold_ms);
         self.mean_amount_msat += weight * (other.mean_amount_msat - self.mean_amount_msat);
         self.mean_squared_amount += weight * (other.mean_squared_amount - self.mean_squared_amount);
         self.demand.merge_demand(other.demand, half_life_ms);
-        self.recent_hold_ms.merge_sum(other.recent_hold_ms, CONCURRENCY_HALF_LIFE_MS);
+        self.recent_hold_ms.merge_sum(other.recent_hold_ms, TUNING.concurrency_half_life_ms);
     }
 }
 
@@ -122,10 +114,10 @@ impl TypicalAmount {
     /// Returns how much the payment counts, from 0 to 1.
     pub fn compute_weight(&self, amount_msat: u64, decay: Decay) -> f64 {
         let weight_sum = self.weight_sum.get_value(decay);
-        if weight_sum < INITIAL_PAYMENT_COUNT {
+        if weight_sum < TUNING.initial_payment_count {
             return 1.0;
         }
-        (f64::from(amount_msat.max(1) as f32 / self.decode_mean(weight_sum, decay)) / FULL_WEIGHT_SHARE).min(1.0)
+        (f64::from(amount_msat.max(1) as f32 / self.decode_mean(weight_sum, decay)) / TUNING.full_weight_share).min(1.0)
     }
 
     fn decode_mean(&self, weight_sum: f64, decay: Decay) -> f32 {

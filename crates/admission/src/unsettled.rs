@@ -2,10 +2,7 @@
 
 use foldhash::HashMap;
 
-use crate::{pending::CLASS_COUNT, types::Grant};
-
-/// This many of a pair's unsettled HTLCs do not raise its rank, because honest settles are batched.
-const USUAL_UNSETTLED_COUNT: u64 = 8;
+use crate::{pending::CLASS_COUNT, tuning::TUNING, types::Grant};
 
 /// The unsettled forwards of one outgoing channel, by incoming channel id.
 #[derive(Default)]
@@ -46,9 +43,9 @@ impl UnsettledHtlcs {
 impl UnsettledCounts {
     pub const ZERO: Self = Self([0; CLASS_COUNT]);
 
-    /// Returns `slot_sums` plus these counts, without the `USUAL_UNSETTLED_COUNT` HTLCs of the lowest ranks.
+    /// Returns `slot_sums` plus these counts, without the `usual_unsettled_count` HTLCs of the lowest ranks.
     pub(crate) fn add_to_slot_sums(&self, mut slot_sums: [u64; CLASS_COUNT]) -> [u64; CLASS_COUNT] {
-        let mut exempt_count = USUAL_UNSETTLED_COUNT;
+        let mut exempt_count = TUNING.usual_unsettled_count;
         for (sum, count) in slot_sums.iter_mut().zip(self.0.map(u64::from)) {
             *sum += count.saturating_sub(exempt_count);
             exempt_count = exempt_count.saturating_sub(count);

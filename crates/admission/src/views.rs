@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{config::PolicyKind, context::Context, headroom, usage::Usage};
+use crate::{config::PolicyKind, context::Context, headroom, tuning::TUNING, usage::Usage};
 
 /// A peer's scores, after decay.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -54,7 +54,7 @@ pub(crate) fn describe_peer(
         let outgoing = context.occupancy.outgoing.get_exposure(channel_id);
         let (risk_msat, locked_msat) = match context.config.policy {
             PolicyKind::Bolt1071 => (incoming.locked_msat, 0.0),
-            _ => (headroom::ENDORSEMENT_RISK * incoming.endorsed_fees_msat, outgoing.locked_msat),
+            _ => (TUNING.endorsement_risk * incoming.endorsed_fees_msat, outgoing.locked_msat),
         };
         view.outgoing_locked_msat = view.outgoing_locked_msat.saturating_add(locked_msat.round() as i64);
         view.outgoing_usage = view.outgoing_usage + outgoing.sum_usage();

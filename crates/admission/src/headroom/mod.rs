@@ -15,8 +15,7 @@ mod scoring;
 pub(crate) use decision::{evaluate_forward, grant_own_payment};
 pub(crate) use prepayment::{CreditDebts, check_prepayment};
 pub use prepayment::{PrepaymentRefusal, PrepaymentTerms};
-pub(crate) use pricing::LONG_EXPIRY_TICKS;
 pub(crate) use scoring::{
-    ENDORSEMENT_RISK, compute_allowance, compute_grace_difference_ms, count_payments, record_demand, record_receipt,
-    record_resolution, record_settlement,
+    compute_allowance, compute_grace_difference_ms, count_payments, record_demand, record_receipt, record_resolution,
+    record_settlement,
 };

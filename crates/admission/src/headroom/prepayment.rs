@@ -2,29 +2,16 @@
 
 use foldhash::HashMap;
 
-use super::{decision::describe_channel, scoring::NOMINAL_FEE_MSAT};
+use super::decision::describe_channel;
 use crate::{
     config::AdmissionConfig,
     context::Context,
     decay::{Decay, DecayingSum},
     excess::CreditLock,
     reputation::{Reputation, prune_lower_half},
+    tuning::TUNING,
     types::{Grant, Pair, Request, Resolution},
 };
-
-/// A forwarder accepts this part of the slot prepayment that it quotes, so that a quote stays valid while the fee drifts.
-const QUOTE_TOLERANCE: f64 = 0.75;
-/// A pair earns this part of a typical fee as credit for each payment of its reputation.
-const CREDIT_SHARE: f64 = 0.03;
-/// The most credit that a pair can save, in typical fees.
-const MAX_CREDIT: f64 = 32.0;
-/// The reserve is open to long HTLCs while they hold less than this part of the slots, or less than `MIN_LONG_COUNT`.
-const LONG_SHARE: f64 = 0.5;
-const MIN_LONG_COUNT: f64 = 64.0;
-/// Beyond that, long HTLCs of a low rank may hold this part of the slots in the reserve.
-const PROTECTED_LONG_SHARE: f64 = 0.2;
-/// The highest such rank while that part is empty. It excludes a sender without history.
-const MAX_PROTECTED_RANK: f64 = 2048.0;
 
 /// What a forward has prepaid, and what the channel's advertised fees allow.
 #[derive(Clone, Copy, Debug)]
@@ -57,10 +44,12 @@ pub enum PrepaymentRefusal {
 pub(crate) struct CreditDebts(HashMap<Pair, DecayingSum>);
 
 impl CreditDebts {
-    /// Returns the pair's credit, and its debt once the credit beyond `MAX_CREDIT` is written off.
+    /// Returns the pair's credit, and its debt once the credit beyond `max_prepayment_credit` is written off.
     fn compute_credit(&self, reputation: &Reputation, pair: Pair, decay: Decay) -> (f64, f64) {
-        let earned = CREDIT_SHARE * reputation.get_pair_fees_msat(pair, decay) / NOMINAL_FEE_MSAT;
-        let debt = self.0.get(&pair).map_or(0.0, |debt| debt.get_value(decay)).max(earned - MAX_CREDIT);
+        let earned =
+            TUNING.prepayment_credit_share * reputation.get_pair_fees_msat(pair, decay) / TUNING.nominal_fee_msat;
+        let debt =
+            self.0.get(&pair).map_or(0.0, |debt| debt.get_value(decay)).max(earned - TUNING.max_prepayment_credit);
         (earned - debt, debt)
     }
 
@@ -112,14 +101,14 @@ pub(crate) fn check_prepayment(
     let hold_ratio = request.max_hold_ticks as f64 * request.tick_ms as f64 / request.short_hold_ms.max(1) as f64;
     if needs_slot && grant.excess.is_long && (terms.required_msat as f64) < hold_ratio * min_prepayment_msat as f64 {
         let (exposure, slot_limit) = (&channel.exposure, f64::from(request.slot_limit));
-        let limit = (LONG_SHARE * slot_limit).max(MIN_LONG_COUNT);
-        let free_share = 1.0 - exposure.long_reserve_count / (PROTECTED_LONG_SHARE * slot_limit);
-        if exposure.long_count >= limit && rank.slots > MAX_PROTECTED_RANK * free_share {
+        let limit = (TUNING.long_share * slot_limit).max(TUNING.min_long_count);
+        let free_share = 1.0 - exposure.long_reserve_count / (TUNING.protected_long_share * slot_limit);
+        if exposure.long_count >= limit && rank.slots > TUNING.max_protected_rank * free_share {
             let (long_count, limit) = (exposure.long_count as u32, limit.ceil() as u32);
             return Err(PrepaymentRefusal::LongHold { long_count, limit, min_prepayment_msat });
         }
     }
-    if terms.prepaid_msat >= terms.required_msat.max((QUOTE_TOLERANCE * min_prepayment_msat as f64) as u64) {
+    if terms.prepaid_msat >= terms.required_msat.max((TUNING.quote_tolerance * min_prepayment_msat as f64) as u64) {
         return Ok(None);
     }
     let required_msat = terms.required_msat.max(min_prepayment_msat);
