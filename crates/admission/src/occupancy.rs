@@ -4,6 +4,7 @@ use foldhash::HashMap;
 
 use crate::{
     pending::PendingHtlcs,
+    tuning::TUNING,
     types::{Bucket, Charge, Grant, Pair},
     usage::{Change, Usage},
 };
@@ -18,14 +19,13 @@ pub(crate) struct Exposure {
     pub endorsed_count: f64,
     pub endorsed_fees_msat: f64,
     pub own_payment_count: f64,
-    /// The long HTLCs, and those of them whose slot lies in the reserve.
+    /// The long HTLCs, and those of them with a slot in the reserve and a rank for the protected share.
     pub long_count: f64,
-    pub long_reserve_count: f64,
+    pub protected_long_count: f64,
     pub locked_credit: f64,
     pub allowance_cost: f64,
     /// Locked collateral, or the in-flight risk of a BOLT policy.
     pub locked_msat: f64,
-    pub unendorsed_locked_msat: f64,
 }
 
 impl Exposure {
@@ -55,8 +55,9 @@ impl Exposure {
         self.locked_credit += sign * grant.excess.credit_lock.map_or(0.0, |lock| f64::from(lock.amount));
         if grant.excess.is_long {
             self.long_count += sign;
-            self.long_reserve_count +=
-                sign * f64::from(grant.bucket != Bucket::General && !grant.excess.is_liquidity_only);
+            let is_in_reserve = grant.bucket != Bucket::General && !grant.excess.is_liquidity_only;
+            let is_protected = is_in_reserve && f64::from(grant.get_slot_rank()) <= TUNING.max_protected_rank;
+            self.protected_long_count += sign * f64::from(is_protected);
         }
         if grant.incoming_channel_id.is_none() {
             self.own_payment_count += sign;
@@ -64,8 +65,6 @@ impl Exposure {
         if grant.is_endorsed {
             self.endorsed_count += sign;
             self.endorsed_fees_msat += sign * f64::from(grant.fee_msat);
-        } else {
-            self.unendorsed_locked_msat += sign * f64::from(locked_msat);
         }
     }
 }

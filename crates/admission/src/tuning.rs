@@ -4,6 +4,7 @@ pub(crate) struct Tuning {
     // Buckets and prices.
     /// The remaining ticks above which a price grows in proportion.
     pub reference_expiry_ticks: f64,
+    /// The most that it grows.
     pub max_expiry_factor: f64,
     /// The longest expiry of a burst of HTLCs. A burst's limit starts to fall at half of it.
     pub max_burst_expiry_ticks: f64,
@@ -52,8 +53,6 @@ pub(crate) struct Tuning {
     pub receipt_weight: f64,
     /// The part of an outgoing channel's reputation that the next hop may divide among its own pairs.
     pub delegated_share: f64,
-    /// The part of a pair's reputation that unendorsed HTLCs may lock.
-    pub unendorsed_share: f64,
     /// A pair without history ranks as if it had this share of the outgoing channel's reputation.
     pub min_sender_share: f64,
     /// The most that a stall multiplies a pair's ranks, its allowance price and its collateral. With the last one, a pair
@@ -86,9 +85,8 @@ pub(crate) struct Tuning {
     pub prepayment_credit_share: f64,
     /// The most credit that a pair can save, in typical fees.
     pub max_prepayment_credit: f64,
-    /// The reserve is open to long HTLCs while they hold less than this part of the slots, or less than `min_long_count`.
+    /// The reserve is open to long HTLCs while they hold less than this part of the slots.
     pub long_share: f64,
-    pub min_long_count: f64,
     /// Beyond that, long HTLCs of a low rank may hold this part of the slots in the reserve.
     pub protected_long_share: f64,
     /// The highest such rank while that part is empty. It excludes a sender without history.
@@ -108,6 +106,7 @@ pub(crate) struct Tuning {
     pub tiny_weight: f64,
     /// The credit that a slow HTLC forfeits for each unit of allowance.
     pub credit_penalty: f64,
+    /// The least credit, which leaves an allowance of 0.03.
     pub min_credit: f64,
     /// The resolution periods for which an HTLC with a price may be held without a penalty.
     pub grace_periods: f64,
@@ -123,6 +122,7 @@ pub(crate) struct Tuning {
     // Usual traffic.
     /// The means of a channel follow about this many payments.
     pub window_payment_count: f64,
+    /// The usual load follows the payments of about this time.
     pub concurrency_half_life_ms: f64,
     /// A hold is usual up to this multiple of the mean, plus `hold_tolerance_ms`.
     pub usual_hold_factor: f64,
@@ -168,7 +168,6 @@ pub(crate) const TUNING: Tuning = Tuning {
     outgoing_channel_weight: 0.5,
     receipt_weight: 0.5,
     delegated_share: 0.8,
-    unendorsed_share: 0.5,
     min_sender_share: 1.0 / 4096.0,
     max_rank_stall: 16.0,
     max_allowance_stall: 4.0,
@@ -186,8 +185,7 @@ pub(crate) const TUNING: Tuning = Tuning {
     prepayment_credit_share: 0.03,
     max_prepayment_credit: 32.0,
     long_share: 0.5,
-    min_long_count: 64.0,
-    protected_long_share: 0.2,
+    protected_long_share: 0.1,
     max_protected_rank: 2048.0,
 
     endorsement_risk: 0.25,

@@ -34,7 +34,7 @@ pub struct PaymentOptions {
     /// The latest expiry of the first hop. It marks the outgoing leg of a swap whose incoming leg another node holds.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_expiry_tick: Option<Tick>,
-    /// The nodes after the sender. A given route is attempted once.
+    /// The nodes after the sender. A given route is attempted once, and again only to make a quoted prepayment.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub route: Option<Vec<NodeId>>,
     /// The default is 8, plus one for each 32 s of `timeout_seconds`, and at most 64.

@@ -1,4 +1,4 @@
-//! The terms on which a congested forwarder takes a part of its success fee upfront. See docs/jamming.md.
+//! The terms on which a congested forwarder takes a part of its success fee upfront. See docs/admission.md.
 
 use crate::{Msat, graph::ChannelPolicy};
 

@@ -101,8 +101,9 @@ pub(crate) fn check_prepayment(
     let hold_ratio = request.max_hold_ticks as f64 * request.tick_ms as f64 / request.short_hold_ms.max(1) as f64;
     if needs_slot && grant.excess.is_long && (terms.required_msat as f64) < hold_ratio * min_prepayment_msat as f64 {
         let (exposure, slot_limit) = (&channel.exposure, f64::from(request.slot_limit));
-        let limit = (TUNING.long_share * slot_limit).max(TUNING.min_long_count);
-        let free_share = 1.0 - exposure.long_reserve_count / (TUNING.protected_long_share * slot_limit);
+        let limit = TUNING.long_share * slot_limit;
+        let protected_count = exposure.protected_long_count.min(exposure.long_count - limit);
+        let free_share = 1.0 - protected_count / (TUNING.protected_long_share * slot_limit);
         if exposure.long_count >= limit && rank.slots > TUNING.max_protected_rank * free_share {
             let (long_count, limit) = (exposure.long_count as u32, limit.ceil() as u32);
             return Err(PrepaymentRefusal::LongHold { long_count, limit, min_prepayment_msat });
@@ -117,7 +118,10 @@ pub(crate) fn check_prepayment(
     let max_hold_ms = max_hold_ticks.saturating_mul(request.tick_ms).max(request.short_hold_ms).max(1) as f64;
     let amount = required_msat as f64 / typical_fee_msat * max_hold_ms / request.short_hold_ms.max(1) as f64;
     let (credit, _) = debts.compute_credit(context.reputation, pair, decay);
-    if amount <= credit - context.occupancy.pairs.get_exposure(pair).locked_credit {
+    // A stranger must not use up the credit that the other senders behind its pair have earned.
+    if rank.slots < 1.0 / TUNING.min_sender_share
+        && amount <= credit - context.occupancy.pairs.get_exposure(pair).locked_credit
+    {
         return Ok(Some(CreditLock { amount: amount as f32, max_hold_ms: max_hold_ms as f32 }));
     }
     Err(PrepaymentRefusal::Unpaid { required_msat, min_prepayment_msat })

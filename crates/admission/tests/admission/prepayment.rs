@@ -67,6 +67,9 @@ fn tiny_htlc_prepays_for_a_slot_like_a_typical_payment() {
 fn credit_replaces_prepayments_until_slow_failures_use_it_up() {
     let (mut node, _) = jam_target(&build_forward(NEWCOMER));
     let request = build_forward(CUSTOMER);
+    // The previous hop has given a stranger the rank 4,096.
+    let stranger = Request { headroom: Headroom([u8::MAX, u8::MAX, u8::MAX - 12 * 8, u8::MAX]), ..request.clone() };
+    assert_eq!(add_htlc(&mut node, &stranger, UNPAID), Err(QUOTE));
     let mut count_round = |hold_ms, is_fulfilled| {
         let grants: Vec<_> = std::iter::from_fn(|| add_htlc(&mut node, &request, UNPAID).ok()).collect();
         let resolution = Resolution { now_ms: 0, hold_ms, is_fulfilled, was_peer_offline: false };
