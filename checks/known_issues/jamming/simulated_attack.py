@@ -1,4 +1,4 @@
-"""Honest payments miss their goal under `headroom` in one case of `sablewire attacks` (docs/jamming.md).
+"""Honest payments miss their goal under `headroom` in one case of `sablewire attacks` (docs/attacks.md).
 
 Expected: victims keep 90% of their success rate in a jam, and in peacetime the success rate is within 0.5 points of
 `--policy none`. A control names a case that meets its goal.
