@@ -85,6 +85,10 @@ pub(crate) struct Tuning {
     pub prepayment_credit_share: f64,
     /// The most credit that a pair can save, in typical fees.
     pub max_prepayment_credit: f64,
+    /// Endorsed HTLCs share a credit of this many typical fees, and one more for each HTLC of the channel's routine load.
+    pub min_channel_credit: f64,
+    /// A pair may lock this many fees of that beyond twice its share, and none once it has forfeited as many beyond its own credit.
+    pub max_pair_overdraft: f64,
     /// The reserve is open to long HTLCs while they hold less than this part of the slots.
     pub long_share: f64,
     /// Beyond that, long HTLCs of a low rank may hold this part of the slots in the reserve.
@@ -184,6 +188,8 @@ pub(crate) const TUNING: Tuning = Tuning {
     quote_tolerance: 0.75,
     prepayment_credit_share: 0.03,
     max_prepayment_credit: 32.0,
+    min_channel_credit: 8.0,
+    max_pair_overdraft: 2.0,
     long_share: 0.5,
     protected_long_share: 0.1,
     max_protected_rank: 2048.0,

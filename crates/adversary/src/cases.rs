@@ -292,7 +292,14 @@ pub fn list_cases() -> Vec<Case> {
         is_minimized: false,
     }));
     let behind_neighbors = Strategy { placement: Placement::AlongRoutes, source_count: 100, ..RENEWED_JAM };
-    for (name, strategy) in [("cheapest-jam", RENEWED_JAM), ("cheapest-jam-behind-neighbors", behind_neighbors)] {
+    // A few tiny payments make some jams endorsed, and so eligible for the channel's credit.
+    let endorsed = Strategy { budget: 0.03, purchase: Purchase::BaseFees, source_count: 20, ..behind_neighbors };
+    let searches = [
+        ("cheapest-jam", RENEWED_JAM),
+        ("cheapest-jam-behind-neighbors", behind_neighbors),
+        ("cheapest-jam-endorsed", endorsed),
+    ];
+    for (name, strategy) in searches {
         let (name, strategy) = (name.to_owned(), Some(strategy));
         cases.push(Case { name, strategy, group: None, workload: probed, is_minimized: true });
     }

@@ -8,10 +8,14 @@ use crate::{
     context::Context,
     decay::{Decay, DecayingSum},
     excess::CreditLock,
+    occupancy::Exposure,
     reputation::{Reputation, prune_lower_half},
     tuning::TUNING,
     types::{Grant, Pair, Request, Resolution},
 };
+
+/// A sum of credit locks below this is a rounding error.
+const MIN_LOCK: f64 = 1e-6;
 
 /// What a forward has prepaid, and what the channel's advertised fees allow.
 #[derive(Clone, Copy, Debug)]
@@ -86,7 +90,7 @@ pub(crate) fn check_prepayment(
     let decay = context.config.build_decay(request.now_ms, grant.tick_ms);
     let (score, rank) = (context.reputation.get_score(pair.1), grant.headroom.decode_rank());
     let channel = describe_channel(context, request, &score, decay);
-    let [needs_slot, needs_liquidity] = channel.find_contested_resources(rank);
+    let [needs_slot, needs_liquidity] = channel.find_contested_resources();
     let needs_slot = needs_slot
         && (channel.trust < 1.0 || channel.exposure.sum_usage().htlc_count >= context.config.min_prepaid_slot_count);
     if !needs_slot && !needs_liquidity {
@@ -97,32 +101,61 @@ pub(crate) fn check_prepayment(
     let slot_prepayment_msat = ((typical_fee_msat / 2.0).ceil() as u64).min(terms.max_slot_prepayment_msat);
     let min_prepayment_msat = if needs_slot { slot_prepayment_msat } else { 0 };
 
-    // A large HTLC pays as much for each second of a long hold as a short one does.
-    let hold_ratio = request.max_hold_ticks as f64 * request.tick_ms as f64 / request.short_hold_ms.max(1) as f64;
-    if needs_slot && grant.excess.is_long && (terms.required_msat as f64) < hold_ratio * min_prepayment_msat as f64 {
-        let (exposure, slot_limit) = (&channel.exposure, f64::from(request.slot_limit));
-        let limit = TUNING.long_share * slot_limit;
-        let protected_count = exposure.protected_long_count.min(exposure.long_count - limit);
-        let free_share = 1.0 - protected_count / (TUNING.protected_long_share * slot_limit);
-        if exposure.long_count >= limit && rank.slots > TUNING.max_protected_rank * free_share {
-            let (long_count, limit) = (exposure.long_count as u32, limit.ceil() as u32);
-            return Err(PrepaymentRefusal::LongHold { long_count, limit, min_prepayment_msat });
-        }
+    let required_msat = terms.required_msat.max(min_prepayment_msat);
+    let is_prepaid =
+        terms.prepaid_msat >= terms.required_msat.max((TUNING.quote_tolerance * min_prepayment_msat as f64) as u64);
+
+    // Long HTLCs have a limit for slots. For liquidity they have none, and a withheld settle locks it until the expiry.
+    let count_short_holds =
+        |tick_count: u64| tick_count as f64 * request.tick_ms as f64 / request.short_hold_ms.max(1) as f64;
+    let hold_count = if needs_liquidity { count_short_holds(request.remaining_ticks).max(1.0) } else { 1.0 };
+    let amount = hold_count * required_msat as f64 / typical_fee_msat;
+    let lock =
+        CreditLock { amount: amount as f32, max_hold_ms: (hold_count * request.short_hold_ms.max(1) as f64) as f32 };
+    let (credit, _) = debts.compute_credit(context.reputation, pair, decay);
+    let locked_credit = context.occupancy.pairs.get_exposure(pair).locked_credit;
+
+    // A quote costs a round trip, so the customers' usual load passes on the channel's credit, each pair by its share.
+    let routine_count = channel.concurrency + TUNING.routine_deviation_count * channel.concurrency.sqrt();
+    let channel_credit = routine_count + TUNING.min_channel_credit;
+    let pair_share = context.reputation.get_pair_fees_msat(pair, decay) / score.outgoing_fees.get_value(decay).max(1.0);
+    if grant.is_endorsed
+        && request.remaining_ticks <= TUNING.long_expiry_ticks
+        && credit > -TUNING.max_pair_overdraft
+        && channel.exposure.locked_credit + amount <= channel_credit
+        && (locked_credit < MIN_LOCK
+            || locked_credit + amount <= TUNING.max_pair_overdraft + 2.0 * pair_share * channel_credit)
+    {
+        return Ok((!is_prepaid || grant.excess.is_long).then_some(lock));
     }
-    if terms.prepaid_msat >= terms.required_msat.max((TUNING.quote_tolerance * min_prepayment_msat as f64) as u64) {
+    // A large HTLC pays as much for each second of a long hold as a short one does.
+    let is_large = terms.required_msat as f64 >= count_short_holds(request.max_hold_ticks) * min_prepayment_msat as f64;
+    if needs_slot && grant.excess.is_long && !is_large {
+        check_long_htlcs(&channel.exposure, request.slot_limit.into(), rank.slots, min_prepayment_msat)?;
+    }
+    if is_prepaid {
         return Ok(None);
     }
-    let required_msat = terms.required_msat.max(min_prepayment_msat);
-    // Long HTLCs have a limit for slots. For liquidity they have none, and a withheld settle locks it until the expiry.
-    let max_hold_ticks = if needs_liquidity { request.remaining_ticks } else { 0 };
-    let max_hold_ms = max_hold_ticks.saturating_mul(request.tick_ms).max(request.short_hold_ms).max(1) as f64;
-    let amount = required_msat as f64 / typical_fee_msat * max_hold_ms / request.short_hold_ms.max(1) as f64;
-    let (credit, _) = debts.compute_credit(context.reputation, pair, decay);
     // A stranger must not use up the credit that the other senders behind its pair have earned.
-    if rank.slots < 1.0 / TUNING.min_sender_share
-        && amount <= credit - context.occupancy.pairs.get_exposure(pair).locked_credit
-    {
-        return Ok(Some(CreditLock { amount: amount as f32, max_hold_ms: max_hold_ms as f32 }));
+    let is_stranger = rank.slots >= 1.0 / TUNING.min_sender_share;
+    if !is_stranger && amount <= credit - locked_credit {
+        return Ok(Some(lock));
     }
     Err(PrepaymentRefusal::Unpaid { required_msat, min_prepayment_msat })
+}
+
+fn check_long_htlcs(
+    exposure: &Exposure,
+    slot_limit: f64,
+    rank: f64,
+    min_prepayment_msat: u64,
+) -> Result<(), PrepaymentRefusal> {
+    let limit = TUNING.long_share * slot_limit;
+    let protected_count = exposure.protected_long_count.min(exposure.long_count - limit);
+    let free_share = 1.0 - protected_count / (TUNING.protected_long_share * slot_limit);
+    if exposure.long_count < limit || rank <= TUNING.max_protected_rank * free_share {
+        return Ok(());
+    }
+    let (long_count, limit) = (exposure.long_count as u32, limit.ceil() as u32);
+    Err(PrepaymentRefusal::LongHold { long_count, limit, min_prepayment_msat })
 }

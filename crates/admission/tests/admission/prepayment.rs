@@ -82,6 +82,27 @@ fn credit_replaces_prepayments_until_slow_failures_use_it_up() {
 }
 
 #[test]
+fn endorsed_htlcs_share_the_credit_of_the_channel_until_their_pair_is_overdrawn() {
+    let mut line = Line::new(PolicyKind::Headroom);
+    line.settle_payments(&[CUSTOMER, TARGET + 1], 100);
+    let node = &mut line.0[0];
+    let jam = Request { remaining_ticks: 400, ..build_forward(NEWCOMER) };
+    assert_eq!(std::iter::from_fn(|| add_htlc(node, &jam, UNPAID).ok()).count(), 403);
+    // The customer has never used this channel.
+    let request = Request { incoming: Some(build_link(CUSTOMER)), ..jam };
+    let mut count_round = |hold_ms, is_fulfilled| {
+        let grants: Vec<_> = std::iter::from_fn(|| add_htlc(node, &request, UNPAID).ok()).collect();
+        let resolution = Resolution { now_ms: 0, hold_ms, is_fulfilled, was_peer_offline: false };
+        grants.iter().for_each(|grant| node.resolve(grant, &resolution));
+        grants.len()
+    };
+    assert_eq!(
+        [count_round(5, true), count_round(5, false), count_round(14_000, false), count_round(5, true)],
+        [4, 4, 4, 0]
+    );
+}
+
+#[test]
 fn long_htlcs_beyond_half_of_the_slots_need_a_sender_with_history() {
     let jam = build_long_forward(NEWCOMER);
     let (mut node, _) = jam_target(&jam);
