@@ -87,7 +87,16 @@ impl LedgerState {
             let paid_htlcs = proof.htlcs.iter().filter(|htlc| proof.paid_ids.binary_search(&htlc.id).is_ok());
             lock_hashes.extend(paid_htlcs.map(|htlc| htlc.lock.hash));
         }
+        let peer_proof = paid_proofs.as_ref().map(|proofs| &proofs[side.opposite().index()]);
+        let repeated = self.late_settles(*node_id).iter().filter(|settle| {
+            let id = settle.htlc.id;
+            settle.scid == scid
+                && peer_proof.is_some_and(|proof| {
+                    id >= proof.header.next_htlc_id || proof.htlcs.binary_search_by_key(&id, |htlc| htlc.id).is_ok()
+                })
+        });
         Some(PayoutAnswer {
+            repeated_amount: repeated.map(|settle| settle.htlc.amount).fold(Msat::ZERO, Msat::saturating_add),
             scid,
             peer_state: self.final_states.get(&(scid, side.opposite())).cloned().unwrap_or_default(),
             paid_proofs,

@@ -377,6 +377,8 @@ pub struct PayoutAnswer {
     pub outgoing_tags: Vec<(HtlcId, CircuitTag)>,
     /// Only the peer has submitted evidence, and has declared its disk stale.
     pub is_peer_stale: bool,
+    /// The sum of the peer's late settles for the HTLCs that are in its paid proof or follow it.
+    pub repeated_amount: Msat,
 }
 
 /// Which of several processes with one seed runs the node.

@@ -61,6 +61,7 @@ mod results;
 mod routing;
 mod scenario;
 mod slow_peers;
+mod spliced_refunds;
 mod splices;
 mod stale_closes;
 mod stalled_connections;

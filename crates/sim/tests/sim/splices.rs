@@ -34,7 +34,7 @@ fn complete_splice(world: &mut World, node: NodeIndex, scid: Scid, amount: Msat,
 }
 
 /// Makes `node` withdraw its whole balance.
-fn empty_channel(world: &mut World, node: NodeIndex, scid: Scid) {
+pub fn empty_channel(world: &mut World, node: NodeIndex, scid: Scid) {
     world.run_for(500);
     complete_splice(world, node, scid, get_balance(world, node, scid), true);
 }

@@ -17,7 +17,7 @@ use sablewire_sim::{LEDGER, Payload, World};
 use crate::support::*;
 
 /// Restores `closer`, force-closes the channel `scid`, and runs until `peer` returns after the payout.
-fn close_from_backup(world: &mut World, closer: NodeIndex, peer: NodeIndex, scid: Scid, restore: Restore) {
+pub fn close_from_backup(world: &mut World, closer: NodeIndex, peer: NodeIndex, scid: Scid, restore: Restore) {
     let outage_ms = get_dispute_window_ms(world).max(EXPIRY.0 * TICK_MS) + 20_000;
     world.inject_fault(peer, Kill, outage_ms);
     restore_disk(world, closer, restore, 0);

@@ -124,7 +124,8 @@ pub(crate) fn plan_payout(
         && ((answer.is_peer_stale && is_released_htlc_paid)
             || is_settled_htlc_omitted
             || paid_outgoing.iter().any(is_failed)
-            || header.sequence < channel.acknowledged_sequence()
+            // A withdrawal acknowledges the proofs that have funded it.
+            || header.sequence < channel.acknowledged_sequence().max(channel.splices.sequences[side.index()])
             // The proof of an abandoned fork can have any sequence.
             || paid_incoming.as_ref().is_some_and(|(proof, _)| {
                 proof.header != known_proof.header.body && !is_successor(known_proof, &proof.header, &proof.htlcs)

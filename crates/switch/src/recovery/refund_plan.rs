@@ -1,10 +1,10 @@
 //! Plans the answer to a `RefundRequest`. It changes no state.
 //!
-//! The peer gets at most what the same evidence would have gained it in the dispute window.
+//! The peer gets at most what the same evidence would have gained it in the dispute window, and its own repeated settles.
 
 use sablewire_proto::{
     HtlcId, Msat, Side,
-    ledger::{PaidProof, PayoutAnswer},
+    ledger::{ChannelStatus, PaidProof, PayoutAnswer},
     proof::{Htlc, SettledHtlc},
     wire::RefundRequest,
 };
@@ -12,6 +12,7 @@ use sablewire_proto::{
 use crate::channel::Link;
 
 pub(crate) struct RefundPlan {
+    /// It is 0 until the payout and the peer's repeated settles cover it.
     pub amount: Msat,
     /// The owed outgoing HTLCs that were added after the paid proof.
     pub omitted_outgoing: Vec<SettledHtlc>,
@@ -19,7 +20,8 @@ pub(crate) struct RefundPlan {
     pub first_omitted_id: HtlcId,
 }
 
-/// `request.evidence` must be valid, and `answer` must cover the locks of its outgoing proof.
+/// `request.evidence` must be valid, and `answer` must cover the locks of its outgoing proof. Returns `None` if that
+/// evidence precedes a withdrawal of the peer.
 pub(crate) fn plan_refund(link: &Link, request: &RefundRequest, answer: &PayoutAnswer) -> Option<RefundPlan> {
     let paid_proofs = answer.paid_proofs.as_ref()?;
     let select_direction = |payer: Side| (&paid_proofs[payer.index()], &request.evidence[payer.index()]);
@@ -34,6 +36,20 @@ pub(crate) fn plan_refund(link: &Link, request: &RefundRequest, answer: &PayoutA
     let unpaid_amount =
         outgoing.proof.header.body.transferred.saturating_sub(paid_outgoing.header.transferred + removed_amount);
 
+    // Proofs from before a withdrawal can give one side a negative balance. The ledger has then moved the payout towards the
+    // true balance, and that part must not be paid again.
+    let record = &link.info().record;
+    let ChannelStatus::Closed { payouts, .. } = record.status else { return None };
+    let compute_value =
+        |proof: &PaidProof| i128::from(proof.header.transferred.0) + i128::from(sum_paid_htlcs(proof, |_| true).0);
+    let balance = record.compute_funding()[side.index()] + compute_value(paid_incoming) - compute_value(paid_outgoing);
+    let payout = payouts[side.index()];
+    let proven_amount = i128::from(unpaid_amount.0) + i128::from(released_amount.0) + i128::from(payout.0) - balance;
+    if proven_amount < 0 {
+        return None;
+    }
+    let amount = request.amount.min(Msat(proven_amount.try_into().unwrap_or(u64::MAX)));
+
     let registrations: foldhash::HashMap<_, _> =
         answer.registrations.iter().map(|entry| (entry.opening.compute_lock_hash(), entry)).collect();
     let omitted = outgoing.proof.htlcs.iter().filter_map(|htlc| {
@@ -42,7 +58,8 @@ pub(crate) fn plan_refund(link: &Link, request: &RefundRequest, answer: &PayoutA
             .then(|| SettledHtlc::new(htlc, registration.opening))
     });
     Some(RefundPlan {
-        amount: request.amount.min(unpaid_amount + released_amount),
+        // The true balance is not negative, so a refund never takes what this node has withdrawn.
+        amount: if amount <= payout.saturating_add(answer.repeated_amount) { amount } else { Msat::ZERO },
         omitted_outgoing: omitted.collect(),
         first_omitted_id: paid_outgoing.header.next_htlc_id,
     })

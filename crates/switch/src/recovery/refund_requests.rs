@@ -58,6 +58,13 @@ impl Switch {
         }
     }
 
+    /// Call it for a late settle of the channel `scid`, for which the peer's request may wait.
+    pub(crate) fn review_refund_request(&mut self, scid: Scid) {
+        if self.find_refund_request(scid).is_some() {
+            self.context.waits.wake(Task::Link(scid));
+        }
+    }
+
     /// Pays the peer's request, if it has made one. The ledger ignores a late settle that it has applied before.
     pub(crate) fn pay_refund_request(&mut self, answer: &PayoutAnswer) {
         let scid = answer.scid;

@@ -89,6 +89,7 @@ impl Switch {
             if self.state.links.find(settle.scid).is_none() || self.count_overpayment(settle) {
                 continue;
             }
+            self.review_refund_request(settle.scid);
             if settle.is_refund() {
                 self.book_refund(settle);
             } else {
