@@ -4,6 +4,7 @@ import hashlib
 from collections import Counter
 from collections.abc import Iterator
 
+from prepayments import find_variant
 from record import UNREVEALED_CLASSES, Checkpoint, Record
 from recorder import JsonObject
 from topology import CAPACITY_MSAT, Hop
@@ -21,15 +22,26 @@ def compare_totals(checkpoint: Checkpoint, name: str, expected: Counter[str]) ->
             yield from compare_values(f"{checkpoint.name}: {name} of {node}", actual, expected[node])
 
 
-def count_adds(checkpoint: Checkpoint, intent: JsonObject, hops: list[Hop]) -> list[int]:
-    """Count the attempts on each hop from its payer's history, or from its payee's if the payer lost data."""
-    counts = [checkpoint.count_attempts(intent)]
+def list_adds(record: Record, checkpoint: Checkpoint, intent: JsonObject) -> list[list[Hop]]:
+    """List the attempts on each hop from its payer's history, or from its payee's if the payer lost data.
+
+    The sender counts those of the first hop. One that its first forwarder has forgotten counts as not prepaid.
+    """
+    variants = record.variants[intent["key"]]
+    hops = variants[0]
+
+    def list_received(index: int) -> list[Hop]:
+        return [find_variant(variants, index, forward)[index] for forward in checkpoint.get_forwards(hops[index])]
+
+    attempt_count = checkpoint.count_attempts(intent)
+    adds = [(list_received(0) + [hops[0]] * attempt_count)[:attempt_count]]
     for index, hop in enumerate(hops[1:]):
         if hop.payer in checkpoint.nodes_with_data_loss:
-            counts.append(len(checkpoint.get_forwards(hop)))
+            adds.append(list_received(index + 1))
         else:
-            counts.append(sum(forward["status"] != "local_failed" for forward in checkpoint.get_forwards(hops[index])))
-    return counts
+            forwards = (item for item in checkpoint.get_forwards(hops[index]) if item["status"] != "local_failed")
+            adds.append([find_variant(variants, index, forward)[index + 1] for forward in forwards])
+    return adds
 
 
 def check_capacity(record: Record) -> Iterator[str]:
@@ -37,10 +49,13 @@ def check_capacity(record: Record) -> Iterator[str]:
     for sample in record.channel_samples:
         for channel in sample["response"]:
             amounts = [channel[name] for name in ("local_balance_msat", "remote_balance_msat", "in_flight_msat")]
-            # `check_balances` compares the capacity of a spliced channel at each checkpoint.
             opened_msat = bypass_capacities_msat.get(channel["scid"], CAPACITY_MSAT)
-            capacity_msat = channel["capacity_msat"] if record.entries["splice"] else opened_msat
-            if sum(amounts) != capacity_msat or min(amounts) < 0 or channel["capacity_msat"] != capacity_msat:
+            node, peer = sample["node"], record.aliases.get(channel["peer"], "")
+            own_sums, peer_sums = (
+                record.list_splice_sums(*end, sample["time"]) for end in ((node, peer), (peer, node))
+            )
+            is_explained = any(channel["capacity_msat"] - opened_msat - own_sum in peer_sums for own_sum in own_sums)
+            if sum(amounts) != channel["capacity_msat"] or min(amounts) < 0 or not is_explained:
                 yield f"{sample['node']} at {sample['time']:.3f} s: {amounts} do not sum to the capacity: {channel}"
 
 
@@ -48,10 +63,10 @@ def check_balances(record: Record) -> Iterator[str]:
     for checkpoint in record.checkpoints.values():
         transferred_msat: Counter[tuple[str, str]] = Counter()
         for intent in checkpoint.intents:
-            hops = record.hops[intent["key"]]
-            for hop, add_count in zip(hops, count_adds(checkpoint, intent, hops), strict=True):
+            hops = record.find_paid_hops(checkpoint, intent)
+            for hop, adds in zip(hops, list_adds(record, checkpoint, intent), strict=True):
                 settled_msat = hop.amount_msat if checkpoint.is_settled(intent) else 0
-                transferred_msat[hop.payer, hop.payee] += settled_msat + add_count * hop.upfront_msat
+                transferred_msat[hop.payer, hop.payee] += settled_msat + sum(add.upfront_msat for add in adds)
         spliced_msat = record.sum_splices(checkpoint.time)
         for (node, peer), channel in checkpoint.channels.items():
             expected_msat = CAPACITY_MSAT // 2 + transferred_msat[peer, node] - transferred_msat[node, peer]
@@ -69,18 +84,20 @@ def check_upfront_fees(record: Record) -> Iterator[str]:
         for intent in checkpoint.intents:
             prefix = f"{checkpoint.name}: {intent['key']}:"
             hops = record.hops[intent["key"]]
-            add_counts = count_adds(checkpoint, intent, hops)
+            adds = list_adds(record, checkpoint, intent)
             fee_msat = checkpoint.get_payment(intent)["upfront_fee_msat"]
             fee_msat += checkpoint.repeats.get(intent["key"], {}).get("upfront_fee_msat", 0)
-            yield from compare_values(f"{prefix} upfront fee paid", fee_msat, add_counts[0] * hops[0].upfront_msat)
+            yield from compare_values(f"{prefix} upfront fee paid", fee_msat, sum(add.upfront_msat for add in adds[0]))
             paid_msat[hops[0].payer] += fee_msat
-            for hop, add_count in zip(hops[:-1], add_counts[:-1], strict=True):
+            for index, hop in enumerate(hops[:-1]):
                 if hop.payee in checkpoint.nodes_with_data_loss:
                     continue
                 forwards = checkpoint.get_forwards(hop)
-                yield from compare_values(f"{prefix} forward count of {hop.payee}", len(forwards), add_count)
-                for forward in forwards:
-                    expected_msat = hop.upfront_msat if forward["status"] == "local_failed" else hop.upfront_fee_msat
+                yield from compare_values(f"{prefix} forward count of {hop.payee}", len(forwards), len(adds[index]))
+                received = [find_variant(record.variants[intent["key"]], index, item)[index] for item in forwards]
+                yield from compare_values(f"{prefix} add list of {hop.payee}", Counter(received), Counter(adds[index]))
+                for forward, add in zip(forwards, received, strict=True):
+                    expected_msat = add.upfront_msat if forward["status"] == "local_failed" else add.upfront_fee_msat
                     description = f"{prefix} upfront fee earned by {hop.payee}"
                     yield from compare_values(description, forward["upfront_fee_msat"], expected_msat)
                     earned_msat[hop.payee] += expected_msat
@@ -88,7 +105,8 @@ def check_upfront_fees(record: Record) -> Iterator[str]:
         yield from compare_totals(checkpoint, "upfront_fee_earned_msat", earned_msat)
 
 
-def check_payment_atomicity(checkpoint: Checkpoint, intent: JsonObject, hops: list[Hop]) -> Iterator[str]:
+def check_payment_atomicity(checkpoint: Checkpoint, intent: JsonObject, record: Record) -> Iterator[str]:
+    hops = record.find_paid_hops(checkpoint, intent)
     payment = checkpoint.get_payment(intent)
     is_settled = checkpoint.is_settled(intent)
     prefix = f"{checkpoint.name}: {intent['key']} ({payment['status']} at the sender):"
@@ -99,9 +117,10 @@ def check_payment_atomicity(checkpoint: Checkpoint, intent: JsonObject, hops: li
         yield from compare_values(f"{prefix} hash of the preimage", preimage_hash, intent["payment_hash"])
         if intent["payment_class"] in UNREVEALED_CLASSES:
             yield f"{prefix} the receiver never requested a settle"
-    for hop in hops[:-1]:
+    for hop, plain_hop in zip(hops[:-1], record.hops[intent["key"]], strict=False):
         if hop.payee not in checkpoint.nodes_with_data_loss:
-            fees = [item["success_fee_msat"] for item in checkpoint.get_forwards(hop) if item["status"] == "settled"]
+            forwards = checkpoint.get_forwards(plain_hop)
+            fees = [item["success_fee_msat"] for item in forwards if item["status"] == "settled"]
             expected_fees = [hop.success_fee_msat] if is_settled else []
             yield from compare_values(f"{prefix} fee list of settled forwards at {hop.payee}", fees, expected_fees)
     if hops[-1].payee not in checkpoint.nodes_with_data_loss:
@@ -127,8 +146,8 @@ def check_atomicity(record: Record) -> Iterator[str]:
         names = ("sent_msat", "received_msat", "success_fee_paid_msat", "success_fee_earned_msat")
         totals: dict[str, Counter[str]] = {name: Counter() for name in names}
         for intent in checkpoint.intents:
-            hops = record.hops[intent["key"]]
-            yield from check_payment_atomicity(checkpoint, intent, hops)
+            hops = record.find_paid_hops(checkpoint, intent)
+            yield from check_payment_atomicity(checkpoint, intent, record)
             if checkpoint.is_settled(intent):
                 totals["sent_msat"][hops[0].payer] += intent["amount_msat"]
                 totals["received_msat"][hops[-1].payee] += intent["amount_msat"]

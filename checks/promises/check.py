@@ -85,7 +85,10 @@ STANDBY_CHECKS: dict[str, Check] = {
     "single_primary": check_single_primary,
 }
 SPLICE_CHECKS: dict[str, Check] = {
-    **{name: FAULT_CHECKS[name] for name in ("capacity", "balances", "atomicity", "force_close", "payouts")},
+    **{
+        name: FAULT_CHECKS[name]
+        for name in ("capacity", "upfront_fees", "balances", "atomicity", "force_close", "payouts")
+    },
     "splice_results": check_splice_results,
 }
 PART_CHECKS: dict[str, Check] = {

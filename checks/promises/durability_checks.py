@@ -22,6 +22,8 @@ def check_history(description: str, observations: list[JsonObject], may_reopen: 
     """Require that the status only advances, and a final view never changes, between non-overlapping requests."""
     for earlier, later in combinations(sorted(observations, key=lambda observation: observation["time"]), 2):
         before, after = earlier["response"], later["response"]
+        if not (before.get("invoice") and after.get("invoice")):  # A list omits the signed text of a finished invoice.
+            before, after = ({**view, "invoice": None} for view in (before, after))
         rank = STATUS_RANKS[before["status"]]
         is_contradiction = STATUS_RANKS[after["status"]] < rank or (rank == FINAL_RANK and before != after)
         is_reopened = may_reopen and (before["status"], after["status"]) == ("accepted", "open")

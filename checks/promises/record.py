@@ -7,6 +7,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from prepayments import Quotes
 from recorder import JsonObject
 from topology import NODES, Hop, compute_hops
 
@@ -32,7 +33,8 @@ class Checkpoint:
     restored_payments: dict[str, JsonObject] = field(default_factory=dict)
     repeats: dict[str, JsonObject] = field(default_factory=dict)
     invoices: dict[str, JsonObject] = field(default_factory=dict)  # By payment hash.
-    forwards: dict[tuple[str, int, int], list[JsonObject]] = field(default_factory=dict)  # By node, scid and amount.
+    # By node, scid and the amount that the forward would have without prepayments.
+    forwards: dict[tuple[str, int, int], list[JsonObject]] = field(default_factory=dict)
     histories: dict[str, list[JsonObject]] = field(default_factory=dict)  # The same forwards, by node.
     # The idempotency keys of the `payments` whose attempt came from a binary that sends no reservations.
     unreserved_keys: set[str] = field(default_factory=set)
@@ -43,7 +45,7 @@ class Checkpoint:
         return self.payments.get(intent["key"], [absent_payment])[0]
 
     def count_attempts(self, intent: JsonObject) -> int:
-        """Count the first hops. The single attempt with a plain lock has a reservation, and then at most one more.
+        """Count the first hops. An attempt with a plain lock has a reservation, and then at most one more.
 
         If the results do not show whether a plain lock has followed, the first forwarder's history decides.
         """
@@ -60,7 +62,8 @@ class Checkpoint:
         was_accepted = bool(self.invoices.get(intent["payment_hash"], {}).get("accepted_at_ms"))
         min_count = sum(view["status"] == "settled" or (view is payment and was_accepted) for view in unrefused_views)
         forward_count = len(self.get_forwards(compute_hops(intent["route"], intent["amount_msat"])[0]))
-        return attempt_count + max(min_count, min(forward_count - attempt_count, len(unrefused_views)))
+        max_count: int = sum(view["attempt_count"] for view in unrefused_views)
+        return attempt_count + max(min_count, min(forward_count - attempt_count, max_count))
 
     def is_settled(self, intent: JsonObject) -> bool:
         return bool(self.get_payment(intent)["status"] == "settled")
@@ -85,6 +88,19 @@ class Record:
         self.hops = {intent["key"]: compute_hops(intent["route"], intent["amount_msat"]) for intent in self.intents}
         self.successful_requests = [request for request in self.entries["request"] if request["status"] == 200]
         self._rename_repeats()
+        erased_nodes = {node for node in NODES if self.get_disk_fault_times(node)}
+        quotes = Quotes(self.successful_requests, self.aliases, erased_nodes)
+        # Every list of hops that an attempt may have, by idempotency key. The first is that of `hops`.
+        self.variants = {item["key"]: quotes.list_variants(item["route"], item["amount_msat"]) for item in self.intents}
+        self._plain_amounts_msat = {
+            (hop.payee, hop.amount_msat): plain_hop.amount_msat
+            for variants in self.variants.values()
+            for hops in variants[1:]
+            for hop, plain_hop in zip(hops, variants[0], strict=True)
+        }
+        self._plain_amounts_msat |= {
+            (hop.payee, hop.amount_msat): hop.amount_msat for hops in self.hops.values() for hop in hops
+        }
         ledger_queries = [query for query in self.entries["ledger"] if query["response"]]
         self.ledger_samples = [query for query in ledger_queries if query["arguments"] == ["status"]]
         self.accounts: dict[str, JsonObject] = {
@@ -119,6 +135,22 @@ class Record:
     def get_last_checkpoint(self) -> Checkpoint:
         return next(reversed(self.checkpoints.values()))
 
+    def find_paid_hops(self, checkpoint: Checkpoint, intent: JsonObject) -> list[Hop]:
+        """Return the variant with the success fee that the sender reports, or the one without prepayments."""
+        variants = self.variants[intent["key"]]
+        amount_msat = intent["amount_msat"] + checkpoint.get_payment(intent)["success_fee_msat"]
+        candidates = [hops for hops in variants if hops[0].amount_msat == amount_msat] or variants[:1]
+
+        # The minimum success fee can give two variants one sum.
+        def count_matches(hops: list[Hop]) -> int:
+            return sum(
+                (forward["amount_msat"], forward["success_fee_msat"]) == (hop.amount_msat, hop.success_fee_msat)
+                for hop, plain_hop in zip(hops[:-1], variants[0], strict=False)
+                for forward in checkpoint.get_forwards(plain_hop)
+            )
+
+        return max(candidates, key=count_matches)
+
     def sum_splices(self, time: float = math.inf) -> Counter[tuple[str, str]]:
         """Return the deposits less the withdrawals that were confirmed before `time`, by node and peer."""
         sums_msat: Counter[tuple[str, str]] = Counter()
@@ -126,6 +158,16 @@ class Record:
             if splice["time"] < time and splice["statuses"][0] == 200:
                 sums_msat[splice["node"], splice["peer"]] += splice["change_msat"]
         return sums_msat
+
+    def list_splice_sums(self, node: str, peer: str, time: float) -> set[int]:
+        """Return each value that the deposits less the withdrawals of `node` can have had by `time`."""
+        sums_msat = [0]
+        for splice in self.entries["splice"]:
+            if (splice["node"], splice["peer"]) == (node, peer):
+                sums_msat.append(sums_msat[-1] + splice["change_msat"] * (splice["statuses"][0] == 200))
+                if splice["time"] > time:  # The next one has started later.
+                    break
+        return set(sums_msat)
 
     def get_disk_fault_times(self, node: str, kind: str = "fault") -> list[float]:
         """Return the start times of the disk faults of `node`, or their end times if `kind` is `fault_end`."""
@@ -211,8 +253,8 @@ class Record:
             case "/v1/forwards":
                 checkpoint.histories.setdefault(node, []).extend(response["items"])
                 for forward in response["items"]:
-                    key = (node, forward["incoming_scid"], forward["amount_msat"])
-                    checkpoint.forwards.setdefault(key, []).append(forward)
+                    amount_msat = self._plain_amounts_msat.get((node, forward["amount_msat"]), forward["amount_msat"])
+                    checkpoint.forwards.setdefault((node, forward["incoming_scid"], amount_msat), []).append(forward)
 
     def filter_by_interval(self, name: str, entries: list[JsonObject]) -> list[JsonObject]:
         """Return those of `entries` that were written during the interval `name`."""

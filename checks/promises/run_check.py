@@ -45,11 +45,7 @@ SCENARIOS = {
         node_settings={"standby.failure_timeout_ms": FAILURE_TIMEOUT_MS},
     ),
     "parts": Scenario(run_part_phases, node_settings={"switch.default_policy.max_htlc_msat": MAX_HTLC_MSAT}),
-    # A nearly empty channel quotes prepayments, which the expected amounts of `balances` and `atomicity` do not include.
-    "splices": Scenario(
-        run_splice_phases,
-        node_settings={"standby.failure_timeout_ms": FAILURE_TIMEOUT_MS, "switch.pays_quotes": False},
-    ),
+    "splices": Scenario(run_splice_phases, node_settings={"standby.failure_timeout_ms": FAILURE_TIMEOUT_MS}),
 }
 
 

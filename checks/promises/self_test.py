@@ -319,6 +319,14 @@ def generate_splice_mutations(record: Record) -> Iterator[Mutation]:
     )
     payment = checkpoint.get_payment(next(intent for intent in record.intents if checkpoint.is_settled(intent)))
     yield build_increment("capacity", "do not sum", checkpoint.channels["hub2", "hub3"], "capacity_msat")
+    channel = checkpoint.channels["hub2", "hub3"]
+    yield build_increment("capacity", "do not sum", channel, "remote_balance_msat")
+    yield build_increment("capacity", "do not sum", applied, "change_msat")
+    yield build_increment("upfront_fees", "upfront fee paid", payment, "upfront_fee_msat")
+    forwards = (forward for forward in checkpoint.histories["hub1"] if forward["status"] == "settled")
+    forward = max(forwards, key=lambda forward: forward["upfront_fee_msat"])  # It is prepaid, if any is.
+    yield build_increment("upfront_fees", "upfront fee earned", forward, "upfront_fee_msat")
+    yield build_increment("atomicity", "fee list", forward, "success_fee_msat")
     yield build_increment("balances", f"balance of {applied['node']}", applied, "change_msat")
     yield build_increment("payouts", f"ledger balance of {applied['node']}", applied, "change_msat")
     yield Mutation("balances", f"balance of {rejected['node']}", [rejected], "statuses", [200, 200])

@@ -1,5 +1,7 @@
 """The test network's nodes, channels and fees. It is a tree, so each pair of nodes has exactly one route."""
 
+import math
+from collections.abc import Mapping
 from dataclasses import dataclass
 
 LEDGER = "ledger"
@@ -35,6 +37,9 @@ CAPACITY_MSAT = 10**12
 MAX_IN_FLIGHT_MSAT = 2 * 10**11
 SLOT_COUNT = 483
 FEE_RATE_PPM = 10
+PREPAYMENT_DISCOUNT_DIVISOR = 10
+# Up to the last prepaid hub, a success fee exceeds the later hubs' upfront fees by this fraction of them.
+THEFT_MARGIN_DIVISOR = 16
 TICK_MS = 100
 EXPIRY_DELTA_TICKS = 20
 ROUTE_DELTA_TICKS = EXPIRY_DELTA_TICKS * len(HUBS)
@@ -68,13 +73,23 @@ def find_route(sender: str, receiver: str, previous: str = "") -> list[str]:
     return []
 
 
-def compute_hops(route: list[str], amount_msat: int) -> list[Hop]:
-    """Compute each hop's amounts from the configured policies, for a receiver that gets `amount_msat`."""
+def compute_hops(route: list[str], amount_msat: int, quotes: Mapping[str, int] | None = None) -> list[Hop]:
+    """Compute each hop's amounts from the configured policies, for a receiver that gets `amount_msat`.
+
+    `quotes` has the minimum prepayment of each hub that is prepaid.
+    """
     hops = [Hop(route[-2], route[-1], amount_msat, 0, 0, 0)]
     upfront_msat = 0
     for index in range(len(route) - 2, 0, -1):
         success_fee_msat = BASE_FEE_MSAT[route[index]] + amount_msat * FEE_RATE_PPM // 10**6
         upfront_fee_msat = max(1, success_fee_msat // 100)
+        if quotes and route[index] in quotes:
+            half_msat = math.ceil(success_fee_msat / 2)
+            prepayment_msat = max(half_msat, quotes[route[index]])
+            upfront_fee_msat += prepayment_msat
+            success_fee_msat = max(0, success_fee_msat - prepayment_msat - half_msat // PREPAYMENT_DISCOUNT_DIVISOR)
+        if quotes and any(hub in quotes for hub in route[index:-1]):
+            success_fee_msat = max(success_fee_msat, upfront_msat + math.ceil(upfront_msat / THEFT_MARGIN_DIVISOR))
         amount_msat += success_fee_msat
         upfront_msat += upfront_fee_msat
         hops.append(Hop(route[index - 1], route[index], amount_msat, upfront_msat, success_fee_msat, upfront_fee_msat))
