@@ -32,7 +32,7 @@ A proof that spends a reservation was first a violation. The two ends see an exp
 | --- | --- |
 | Both `transferred` totals as minimums | A peer that has missed the window repeats the settles that the paid proof lacks. The minimum already includes them, so it pays twice, and the closer's signatures prove no refund |
 | The whole evidence of each withdrawal | Correct, but stores up to 460 KB for each channel, and makes a withdrawal as heavy as a force-close |
-| **None** | Old proofs hide the same transfers with or without a splice, and the clamp only moves a payout towards the true balance. Refunds are computed from the payout, so they stay exact |
+| **None** | Old proofs hide the same transfers with or without a splice, and the clamp only moves a payout towards the true balance. A refund must count the clamp, which at first it did not ([test](splice-tests.md)) |
 
 A victim that misses the dispute window thus still risks its balance, as before, and never what it has withdrawn.
 

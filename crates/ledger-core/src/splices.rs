@@ -13,6 +13,11 @@ impl LedgerState {
         self.splices.get(&(author, nonce)).copied()
     }
 
+    /// Returns the applied splices of `author`, with their nonces.
+    pub fn list_splices(&self, author: NodeId) -> impl Iterator<Item = (u64, Splice)> {
+        self.splices.range((author, 0)..=(author, u64::MAX)).map(|(&(_, nonce), &splice)| (nonce, splice))
+    }
+
     /// Returns the fee.
     pub(crate) fn check_deposit(&self, author: &NodeId, scid: Scid, amount: Msat) -> Result<Msat, String> {
         let (channel, side) = self.find_open_channel(author, scid)?;

@@ -53,6 +53,7 @@ define_situations! {
     Refund => "refunds",
     Splice => "splices",
     RejectedSplice => "rejected splices",
+    Refill => "automatic refills",
     SpentDeposit => "deposits that were spent or withdrawn again",
     DisputeAfterWithdrawal => "force-closes after a withdrawal",
     AbusedConsent => "consents that a cheater submitted twice",

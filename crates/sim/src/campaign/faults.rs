@@ -66,6 +66,9 @@ pub(super) fn schedule_faults(world: &mut World, topology: &Topology, kind: Sche
         }
         Some(DiskFault::StaleClose) => {
             let (channel, period_ms) = (choose_channel(world), sample_period_ms(world));
+            if kind.has_splices && super::get_current_seed().is_some_and(|seed| seed % 2 == 1) {
+                super::splices::schedule_lost_withdrawals(world, channel, period_ms.clone());
+            }
             schedule_stale_close(world, channel, period_ms);
         }
         Some(DiskFault::LossAtBothEnds) => {

@@ -1,5 +1,7 @@
 //! The splices of a schedule, and a cheater's abuse of them.
 
+use std::ops::Range;
+
 use rand::{Rng, seq::IndexedRandom};
 use sablewire_proto::{
     Msat, Scid,
@@ -40,6 +42,19 @@ pub(super) fn schedule_splices(world: &mut World, topology: &Topology, kind: Sch
                 world.schedule_action(delay_ms, move |world| interrupt_splice(world, [node, peer], kind));
             }
         });
+    }
+}
+
+/// Splices `channel` from both ends during `period_ms`, which a stale close will lack. The ledger then often clamps the payout.
+pub(super) fn schedule_lost_withdrawals(
+    world: &mut World,
+    channel: &sablewire_scenario::Channel,
+    period_ms: Range<u64>,
+) {
+    for node in channel.nodes {
+        let (scid, lead_ms) = (channel.scid, sample_delay_ms(world, &[300, 1000, 3000]));
+        let time_ms = period_ms.end.saturating_sub(lead_ms).max(period_ms.start);
+        world.schedule_action(time_ms, move |world| start_splice(world, node, scid));
     }
 }
 

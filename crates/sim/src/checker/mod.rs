@@ -89,6 +89,8 @@ struct NodeRecord {
     transferred_amounts: [Msat; 2],
     /// By nonce.
     splice_requests: BTreeMap<u64, splices::SpliceRequest>,
+    /// The deposits that the ledger has refused to automatic refills.
+    failed_refill_amounts: Vec<Msat>,
     /// The channels of which this cheater withdraws funds that its switch keeps spending.
     overdrawn_scids: BTreeSet<Scid>,
     peer_incarnations: BTreeMap<NodeIndex, Incarnations>,

@@ -36,7 +36,7 @@ impl Checker {
             self.record_releases(world, node, channel)?;
             self.check_known_splices(world, node, channel)?;
             if self.is_reliable(channel.scid) && !self.directions[&(channel.scid, channel.side)].is_diverged {
-                self.check_balances(node, channel)?;
+                self.check_balances(switch, node, channel)?;
             }
         }
         Ok(())
@@ -253,7 +253,7 @@ impl Checker {
         original.next_onion_id.filter(|_| !is_backed)
     }
 
-    fn check_balances(&self, node: NodeIndex, channel: &Channel) -> CheckResult {
+    fn check_balances(&self, switch: &sablewire_switch::Switch, node: NodeIndex, channel: &Channel) -> CheckResult {
         let mut expected = [0; 3];
         for (index, proof) in [&channel.outgoing.proof, &channel.incoming.proof].into_iter().enumerate() {
             let header = &proof.header.body;
@@ -270,7 +270,11 @@ impl Checker {
         // Until its rebuild, a restored disk can lack the transfers that a withdrawal has taken out.
         let is_outdated = self.has_lost_data(node)
             && channel.splices.withdrawn.iter().any(|amount| amount.0 > 0)
-            && expected.iter().any(|sum| *sum < 0);
+            && expected.iter().any(|sum| *sum < 0)
+            && (self.nodes[node as usize].is_loss_hidden
+                || switch
+                    .find_channel(channel.scid)
+                    .is_some_and(|view| !view.is_confirmed || view.state != sablewire_api::ChannelState::Open));
         ensure!(
             actual == expected || (is_outdated && actual.iter().sum::<i128>() == expected.iter().sum()),
             "conservation",
@@ -548,7 +552,11 @@ impl Checker {
                         && (self.has_long_outage || self.delayed_rebuild_scids.contains(scid))
                         && !self.is_knowingly_behind(world, node, *scid))
             }
-            Alert::TransactionRejected { .. } | Alert::RefillFailed { .. } => true,
+            Alert::RefillFailed { amount, .. } => {
+                self.nodes[node as usize].failed_refill_amounts.push(*amount);
+                true
+            }
+            Alert::TransactionRejected { .. } => true,
         };
         ensure!(is_justified, "no unjustified close or alert", "node {node} reports that {alert}");
         Ok(())
