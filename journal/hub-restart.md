@@ -19,3 +19,6 @@ The remaining failures are `node_overloaded`: the hub refuses during its burst o
 
 **Wrong guess.** The campaign's WAL digests were expected to stay equal, and 276 of 4,000 changed. In the two that were read, a needless wake-up had put the same
 failure into a release twice. The change also saves a timer, which shifts the schedules. 30,000 fresh seeds had no violation.
+
+**With retries.** `experiment hub-restart`, one run on an idle 32-core EPYC without IFMA, in `--profile quick`, with [the new overload control](overload-control.md): every payment settled, with or without a second route,
+and the slowest took 3.9 s. All channels were active after 2.9 s. The 1.9 s above were not repeated on the same machine, so it is not known whether the processor or a change explains the difference.

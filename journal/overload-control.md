@@ -70,6 +70,28 @@ share of a core to refuse its requests, and they waited in its socket. 30,000 a 
 A fixed low target is unsafe (reasoned): a host daemon's pacing alone can add 200 ms, and a sender whose delay does not fall with its rate would slow down until it had none. The target therefore follows the
 delay from before the congestion, and returns to the high range if payments stay slow for 3 s. A delay between the target and 300 ms that begins during a congestion, and does not depend on the load, is covered by neither rule.
 
+## Result
+
+An idle 32-core EPYC without IFMA, `--profile quick`, each network on four cores and up to eight at once. Every audit was clean.
+
+| | one host, ten seeds | four loopback hosts, ten seeds |
+| --- | --- | --- |
+| peak per second | 3,351 to 3,915 | 2,193 to 3,137 |
+| goodput at twice the peak, in % | 93, 89, 97, 91, 100, 93, 98, 100, 86, 94, at 2.1 to 2.6 times | 100, 98, 89.8, 97, 100, 100, 90, 100, 94, 97, at 2.4 to 3.5 times |
+| at five times | 53, 63, 72, 62, 68, 79, 65, 66, 72, 73, at 5.2 to 6.5 times | 63, 74, 73, 75, 68, 79, 78, 78, 70, 90, at 6.1 to 8.7 times |
+| least success from 3 s after an overload | 99.63% | 99.61% |
+| settled of those offered at 1.05 and 1.12 times the peak | 99.9, 99.7%; 97.4, 97.3% | not run |
+| preimage registrations in a run | 0 to 147 | 0 to 169 |
+
+Seven runs on the shared machine with IFMA kept 46 to 82% at 3.1 to 6.0 times, and four of them had only 73 to 98.9% success after it.
+
+**The target at five times is missed.** The loss is that of a cost of about 6% of a payment for each excess request, and 80% needs under 5%. In a profile of refusals alone, parsing the request was the largest
+part, and the receiver's unused invoice, the task for each pipeline line and the response followed. Next steps: one call and one task for each batch of lines, a refusal before the invoice is parsed, and a smaller first queue
+when the requests exceed twice the starts.
+
+The mission was not measured past its capacity with the final rules. With 2,600 nodes it stayed just within it, and the subsets of cores made no difference there: a p99 of 190 ms with them and 219 without, at 503 and 496 µs for each hop.
+With 3,400 nodes, an earlier design and a contended host, 53 and 64% settled with the subsets and 81% without, but that run also had the least stolen time. The question stays open.
+
 ## Why these rules
 
 | rule | reason |
