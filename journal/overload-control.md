@@ -76,7 +76,7 @@ An idle 32-core EPYC without IFMA, `--profile quick`, each network on four cores
 
 | | one host, ten seeds | four loopback hosts, ten seeds |
 | --- | --- | --- |
-| peak per second | 3,351 to 3,915 | 2,193 to 3,137 |
+| peak per second | 3,338 to 3,915 | 2,193 to 3,137 |
 | goodput at twice the peak, in % | 93, 89, 97, 91, 100, 93, 98, 100, 86, 94, at 2.1 to 2.6 times | 100, 98, 89.8, 97, 100, 100, 90, 100, 94, 97, at 2.4 to 3.5 times |
 | at five times | 53, 63, 72, 62, 68, 79, 65, 66, 72, 73, at 5.2 to 6.5 times | 63, 74, 73, 75, 68, 79, 78, 78, 70, 90, at 6.1 to 8.7 times |
 | least success from 3 s after an overload | 99.63% | 99.61% |
