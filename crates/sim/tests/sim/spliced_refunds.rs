@@ -8,7 +8,13 @@ use sablewire_proto::{
     wire::{PeerMessage, RefundRequest},
 };
 use sablewire_scenario::FaultAction;
-use sablewire_sim::{Payload, World};
+use sablewire_sim::{
+    Payload, World,
+    campaign::{
+        cheater::submit_force_close,
+        watchtower::{Responses, copy_responses, submit_response},
+    },
+};
 
 use crate::{splices::empty_channel, stale_closes::close_from_backup, support::*};
 
@@ -99,4 +105,33 @@ fn stale_closer_keeps_what_it_has_withdrawn() {
     close_and_request_refund(&mut world, evidence);
     assert_eq!(get_balance(&world, A, AB), Msat::ZERO);
     assert_gain(&world, A, 1);
+}
+
+#[test]
+fn absent_node_repeats_no_settle_that_a_cheater_has_withdrawn() {
+    for (is_htlc_in_evidence, has_watchtower) in combine_cases([true, false], [true, false]) {
+        let mut world = start_line();
+        world.mark_cheater(B);
+        assert_route_is_usable(&mut world, &[B, A]);
+        let mut evidence = sign_evidence(&world, B, AB);
+        let invoice = send_held_payment(&mut world, &[A, B], 100);
+        if is_htlc_in_evidence {
+            evidence = sign_evidence(&world, B, AB);
+        }
+        wait_for_status(&mut world, A, invoice.payment_hash, PaymentStatus::Settled);
+        empty_channel(&mut world, B, AB);
+        let mut responses = Responses::new();
+        copy_responses(&mut world, A, &mut responses);
+        let outage_ms = get_dispute_window_ms(&world) + 80_000;
+        world.inject_fault(A, FaultAction::Kill, outage_ms);
+        submit_force_close(&mut world, B, evidence);
+        wait_until(&mut world, |world| !is_open(world, AB));
+        world.inject_fault(B, FaultAction::Kill, 2 * outage_ms);
+        if has_watchtower {
+            submit_response(&mut world, C, &responses[&(A, AB)]);
+        }
+        world.run_for(outage_ms + 10_000);
+        assert!(is_closed(&world, AB));
+        assert_gain(&world, A, 0);
+    }
 }

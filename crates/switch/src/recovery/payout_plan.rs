@@ -10,14 +10,18 @@ use sablewire_proto::{
     proof::{Htlc, SettledHtlc},
 };
 
-use super::rebuild_plan::{is_header_forgotten, is_successor, select_funded_settles};
+use super::{
+    rebuild_plan::{is_header_forgotten, is_successor, select_funded_settles},
+    refund_plan::compute_clamped_amount,
+};
 use crate::{
     channel::Link,
     forwarding::{CircuitMap, HtlcKey, IncomingHtlc, OutgoingState},
 };
 
 pub(crate) struct PayoutPlan {
-    /// The HTLCs of the outgoing proof that the ledger used, in ascending order of id.
+    /// The HTLCs of the outgoing proof that the ledger used, in ascending order of id. Those whose settle the peer has
+    /// withdrawn are left out.
     pub outgoing_htlcs: Vec<Htlc>,
     /// The outgoing HTLCs from this id on were not in that proof yet.
     pub next_outgoing_id: HtlcId,
@@ -90,7 +94,7 @@ pub(crate) fn plan_payout(
 
     // Without paid proofs, an intact disk has the outgoing one, and a stale disk knows nothing.
     let own_proof = &channel.outgoing.proof;
-    let (header, outgoing_htlcs, mut paid_outgoing) = match paid_outgoing {
+    let (header, mut outgoing_htlcs, mut paid_outgoing) = match paid_outgoing {
         Some((proof, paid)) => (proof.header, proof.htlcs.clone(), paid),
         None if is_stale => (own_proof.header.body, Vec::new(), Vec::new()),
         None => {
@@ -120,8 +124,9 @@ pub(crate) fn plan_payout(
     let is_settled_htlc_omitted = link.settle_log().list_settles().iter().any(|settle| {
         settle.id >= header.next_htlc_id && (answer.is_peer_stale || settle.opening.attempt_secret.is_some())
     });
+    let withdrawn_amount = compute_clamped_amount(link, answer);
     let is_peer_stale = has_missed_dispute
-        && ((answer.is_peer_stale && is_released_htlc_paid)
+        && (withdrawn_amount > 0 || (answer.is_peer_stale && is_released_htlc_paid)
             || is_settled_htlc_omitted
             || paid_outgoing.iter().any(is_failed)
             // A withdrawal acknowledges the proofs that have funded it.
@@ -140,12 +145,20 @@ pub(crate) fn plan_payout(
         });
         paid_outgoing.retain(|settle| !is_failed(settle));
         let is_paid = |id| paid_outgoing.binary_search_by_key(&id, |settle| settle.id).is_ok();
-        let repeated =
-            link.settle_log().select_settles(&outgoing_htlcs).into_iter().filter(|settle| !is_paid(settle.id));
+        let mut repeated = link.settle_log().select_settles(&outgoing_htlcs);
+        repeated.retain(|settle| !is_paid(settle.id));
         let owed = paid_outgoing.iter().filter(|settle| own_proof.find_htlc(settle.id).is_some());
         shortfall = widen(own_proof.header.body.transferred) + owed.map(|settle| widen(settle.amount)).sum::<i128>()
             - sent
-            - repeated.chain(undelivered_settles.iter().copied()).map(|settle| widen(settle.amount)).sum::<i128>();
+            - repeated.iter().chain(&undelivered_settles).map(|settle| widen(settle.amount)).sum::<i128>();
+        // The peer has received the settles that it has withdrawn, and a cheater would not refund a repeat.
+        for settle in repeated.into_iter().chain(undelivered_settles.clone().into_iter().rev()) {
+            if withdrawn_amount > shortfall.max(0) {
+                shortfall += widen(settle.amount);
+                outgoing_htlcs.retain(|htlc| htlc.id != settle.id);
+                undelivered_settles.retain(|other| other.id != settle.id);
+            }
+        }
     }
     let omitted_outgoing = own_proof.htlcs.iter().filter(|htlc| {
         // Another payment can have registered the plain lock of an add that never arrived. Only an intact peer's evidence

@@ -1,6 +1,6 @@
 //! Plans the answer to a `RefundRequest`. It changes no state.
 //!
-//! The peer gets at most what the same evidence would have gained it in the dispute window, and its own repeated settles.
+//! The peer gets at most what the same evidence would have gained it in the dispute window.
 
 use sablewire_proto::{
     HtlcId, Msat, Side,
@@ -36,15 +36,10 @@ pub(crate) fn plan_refund(link: &Link, request: &RefundRequest, answer: &PayoutA
     let unpaid_amount =
         outgoing.proof.header.body.transferred.saturating_sub(paid_outgoing.header.transferred + removed_amount);
 
-    // Proofs from before a withdrawal can give one side a negative balance. The ledger has then moved the payout towards the
-    // true balance, and that part must not be paid again.
-    let record = &link.info().record;
-    let ChannelStatus::Closed { payouts, .. } = record.status else { return None };
-    let compute_value =
-        |proof: &PaidProof| i128::from(proof.header.transferred.0) + i128::from(sum_paid_htlcs(proof, |_| true).0);
-    let balance = record.compute_funding()[side.index()] + compute_value(paid_incoming) - compute_value(paid_outgoing);
+    let ChannelStatus::Closed { payouts, .. } = link.info().record.status else { return None };
     let payout = payouts[side.index()];
-    let proven_amount = i128::from(unpaid_amount.0) + i128::from(released_amount.0) + i128::from(payout.0) - balance;
+    let proven_amount =
+        i128::from(unpaid_amount.0) + i128::from(released_amount.0) - compute_clamped_amount(link, answer);
     if proven_amount < 0 {
         return None;
     }
@@ -63,6 +58,18 @@ pub(crate) fn plan_refund(link: &Link, request: &RefundRequest, answer: &PayoutA
         omitted_outgoing: omitted.collect(),
         first_omitted_id: paid_outgoing.header.next_htlc_id,
     })
+}
+
+/// Returns what the peer has withdrawn beyond its balance in the paid proofs. The ledger has taken that from this node's
+/// payout, so it must not be paid again.
+pub(super) fn compute_clamped_amount(link: &Link, answer: &PayoutAnswer) -> i128 {
+    let Some(proofs) = &answer.paid_proofs else { return 0 };
+    let (side, peer_side) = (link.info().side, link.info().side.opposite());
+    let [sent, received] = [side, peer_side].map(|payer| {
+        let proof = &proofs[payer.index()];
+        i128::from(proof.header.transferred.0) + i128::from(sum_paid_htlcs(proof, |_| true).0)
+    });
+    (received - sent - link.info().record.compute_funding()[peer_side.index()]).max(0)
 }
 
 fn sum_paid_htlcs(proof: &PaidProof, is_counted: impl Fn(&Htlc) -> bool) -> Msat {
