@@ -258,6 +258,7 @@ impl World {
             info.pending_htlc_count + info.pending_payment_count == 0
                 && [info.channel_count, info.active_channel_count] == [open_channels.count(); 2]
                 && info.is_synced
+                && !switch.has_pending_refill()
                 && info.pending_late_settle_msat.0 == 0
                 && info.totals.received_late_settle_count == ledger.late_settles(info.node_id).len() as u64
         };

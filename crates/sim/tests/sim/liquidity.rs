@@ -54,6 +54,12 @@ fn assert_one_refill(world: &World) {
     assert_eq!(get_balance(world, B, BC), DEPOSIT);
 }
 
+pub fn refill_drained_channel() -> World {
+    let mut world = start_automatic_line();
+    send_payments(&mut world, &[A, B, C], LARGE_AMOUNT, 6);
+    world
+}
+
 #[test]
 fn drained_channel_is_refilled_from_the_one_that_has_filled() {
     let mut world = start_automatic_line();

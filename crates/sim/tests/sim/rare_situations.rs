@@ -12,7 +12,7 @@ use crate::support::*;
 
 type Schedule = fn() -> World;
 
-pub const RARE_SITUATIONS: [(Situation, Schedule); 7] = [
+pub const RARE_SITUATIONS: [(Situation, Schedule); 8] = [
     (Situation::SupersededUpdate, pay_through_superseded_process),
     (Situation::UnfundedLateSettle, || settle_late_without_funds(0)),
     (Situation::Carrier, || settle_late_without_funds(10)),
@@ -20,6 +20,7 @@ pub const RARE_SITUATIONS: [(Situation, Schedule); 7] = [
     (Situation::Refund, close_with_stale_evidence),
     (Situation::ReplacedPart, || crate::parts::pay_beside_empty_forwarder(B)),
     (Situation::ReplayedOnion, replay_onion),
+    (Situation::Refill, crate::liquidity::refill_drained_channel),
 ];
 
 #[test]

@@ -26,6 +26,10 @@ pub(super) struct Refill {
 pub(super) type Sources = Vec<(Msat, Scid)>;
 
 impl Switch {
+    pub fn has_pending_refill(&self) -> bool {
+        self.state.liquidity.iter().any(|(_, channel)| channel.refill.is_some())
+    }
+
     /// Starts or continues the refill of the channel `scid`. Returns whether it still needs one.
     pub(super) fn advance_refill(&mut self, scid: Scid, sources: &mut Option<Sources>) -> bool {
         let channel = *self.state.liquidity.find(scid).expect("a watched channel has an entry");
