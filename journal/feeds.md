@@ -39,3 +39,6 @@ A loss that is noticed late must jump too, or a consumer that is ahead never rea
 
 The forwarder answers `peer_unavailable` at once, and the sender had no other route. In the shop test at 100 payments a second, 14 of 1,000 failed. With up to three waits of 700 ms, none does.
 Holding the HTLC at the forwarder would occupy slots for every dead peer. A receiver with many channels needs a second rule, or the eight attempts are spent within milliseconds.
+
+At 2,000 a second, an outage of 1 s leaves 2,000 retries for channels of 483 slots. First 1,423 of 100,000 payments failed at the forwarder's full channel, and after that fix 232 at
+the sender's own. Both now wait, but only just after an outage. Waiting for every full channel would delay each failure under a jam.

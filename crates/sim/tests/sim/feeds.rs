@@ -141,6 +141,22 @@ fn payments_that_fill_the_channel_of_a_restarted_receiver_wait_for_its_slots() {
 }
 
 #[test]
+fn retries_that_fill_the_senders_own_channel_wait_for_its_slots() {
+    let mut scenario = build_scenario(&[[A, B], [B, C]]);
+    scenario.topology.channels[0].policies[0].max_htlc_count = 4;
+    let mut world = World::new(&scenario, start_line().config.clone()).unwrap();
+    let invoices = [(); 8].map(|()| create_invoice(&mut world, C, build_request(Settle, 300)));
+    world.inject_fault(C, Kill, 500);
+    for invoice in &invoices {
+        world.run_for(20);
+        pay_with_retries(&mut world, A, invoice).unwrap();
+    }
+    world.run_for(2500);
+    assert_eq!(count_results(&world, PaymentStatus::Settled), invoices.len());
+    assert_promises(&mut world);
+}
+
+#[test]
 fn time_ranges_of_invoices_equal_a_filter_across_files_restarts_and_clock_steps() {
     let mut world = start_archiving_line();
     for step_ms in [0, -2500, 0, 700] {

@@ -91,6 +91,8 @@ pub(crate) struct OutboundPayments {
     /// The failures that wait for the lease, by payment index.
     withheld_failures: BTreeMap<u64, Step>,
     window: SendWindow,
+    /// Until then, a payment waits for a slot if its only usable channels are full.
+    catching_up_until: NodeTime,
     payment_ids: PaymentIdSource,
     prepaid_receivers: PrepaidReceivers,
     pub route_delays: RouteDelays,
@@ -102,6 +104,7 @@ impl OutboundPayments {
             Default::default();
         Self {
             history: History::new(result_directory),
+            catching_up_until: NodeTime(0),
             paid_invoices,
             active_count,
             waiting_indices,
@@ -333,10 +336,12 @@ impl OutboundPayments {
         scid: Scid,
         error: &ForwardError,
     ) {
+        let may_wait = context.now() < self.catching_up_until && error.failure_code() == FailureCode::ChannelCongested;
         if is_expiry_undecided(context, error) {
             self.undecided_indices.insert(index);
             self.window.finish_payment(&mut context.waits, index);
         } else if let Some(active) = self.get_active_mut(index).filter(|active| !active.has_attempt()) {
+            active.restart_waits.full_scids.extend(may_wait.then_some(scid));
             let step = active.interpret_refusal(scid, error);
             self.take_step(context, lost_period, index, step);
         }
@@ -387,6 +392,9 @@ impl OutboundPayments {
         );
         let step = active.adapt_to_restart(&attempt, failure, step);
         let is_last = active.has_used_attempts(attempt_count);
+        if matches!(failure.code, Some(FailureCode::PeerUnavailable | FailureCode::NodeUnavailable)) {
+            self.catching_up_until = context.now().add_ms(restarts::CATCH_UP_MS);
+        }
         let is_overloaded = failure.code == Some(FailureCode::NodeOverloaded);
         let step = if is_overloaded { self.pace_overload_retry(context, index, step) } else { step };
         self.take_step(context, lost_period, index, if is_last { Step::Fail("no_route") } else { step });

@@ -12,11 +12,16 @@ use super::{
 
 /// Each wait costs a payment to a node that stays down `UNAVAILABLE_RETRY_DELAY_MS` and an upfront fee.
 const MAX_WAIT_COUNT: u8 = 3;
+/// How long after the failure of an attempt at an offline node the retries can fill this node's own channels.
+pub(super) const CATCH_UP_MS: u64 = 3000;
+const SLOT_RETRY_DELAY_MS: u64 = 100;
 
 #[derive(Clone, Default)]
 pub(crate) struct RestartWaits {
     /// The excluded channels whose payee was not connected.
     offline_scids: Vec<Scid>,
+    /// The excluded own channels that were full within `CATCH_UP_MS`.
+    pub full_scids: Vec<Scid>,
     has_missed_receiver: bool,
     /// A wait has followed the last attempt.
     has_just_waited: bool,
@@ -51,9 +56,15 @@ impl ActivePayment {
         step
     }
 
-    /// Call it when no route remains. It makes the channels of offline nodes usable again.
+    /// Call it when no route remains. It makes the channels of offline nodes usable again, and the own ones that
+    /// the retries have filled. Waiting for those costs no fee, so `MAX_WAIT_COUNT` does not apply.
     pub(super) fn retry_offline_channels(&mut self) -> Option<Step> {
         let waits = &mut self.restart_waits;
+        if !waits.full_scids.is_empty() {
+            let scids = std::mem::take(&mut waits.full_scids);
+            self.excluded_channels.retain(|scid| !scids.contains(scid));
+            return Some(Step::RetryLater { delay_ms: SLOT_RETRY_DELAY_MS });
+        }
         if waits.offline_scids.is_empty() {
             return None;
         }
