@@ -37,6 +37,26 @@ fn stopped_ledger_fails_no_payment_whichever_node_reconnects_last() {
     }
 }
 
+/// The restarted ledger answers heartbeats while it holds its clock for D. Each node's estimate runs ahead until its next one.
+#[test]
+fn held_clock_fails_no_payment_for_its_upfront_fee() {
+    for offset_ms in [0, 500, 1000, 1500] {
+        let mut world = start_network(&[[A, B], [B, C], [C, D]], |config| config.ledger.tick_ms = 25);
+        world.run_for(1000);
+        world.inject_fault(D, Kill, 60_000);
+        world.inject_fault(LEDGER, Kill, 100);
+        world.partition_hosts(B, LEDGER, 2000 + offset_ms);
+        for _ in 0..30 {
+            // The upfront fee of a hold grows with its ticks.
+            let invoice = create_invoice(&mut world, C, build_request(HoldAction::Settle, 10_000));
+            pay_invoice(&mut world, &[A, B, C], &invoice, None);
+            world.run_for(250);
+        }
+        assert_eq!(world.refusals, [], "offset_ms {offset_ms}");
+        assert_promises(&mut world);
+    }
+}
+
 #[test]
 fn disconnected_receiver_reveals_no_preimage_that_may_have_expired() {
     for is_ledger_stopped in [false, true] {

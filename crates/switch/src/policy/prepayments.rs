@@ -20,8 +20,13 @@ pub(super) fn measure_prepayment(
     incoming: &IncomingHtlc,
     offer: &Offer,
 ) -> Result<Msat, ForwardError> {
-    let remaining_ticks =
-        offer.lock.expiry.ticks_since(context.estimate_latest_tick()).saturating_sub(CLOCK_TOLERANCE_TICKS);
+    // After a stall of the ledger, a sender is ahead by that stall until its next heartbeat.
+    let sender_tick = context.tick().saturating_add(context.ticks.estimate_sender_lead(context.now()));
+    let remaining_ticks = offer
+        .lock
+        .expiry
+        .ticks_since(sender_tick.max(context.estimate_latest_tick()))
+        .saturating_sub(CLOCK_TOLERANCE_TICKS);
     let required_msat = offer.upfront_fee.saturating_add(policy.compute_upfront_fee(offer.amount, remaining_ticks));
     let offered_msat = incoming.unbooked_fee.unwrap_or_default();
     offered_msat.checked_sub(required_msat).ok_or(ForwardError::UpfrontFeeInsufficient { offered_msat, required_msat })

@@ -45,7 +45,7 @@ pub(crate) struct TickClock {
     round_trips_ms: [u64; 2],
     /// What disconnected nodes may still count as ticks.
     recent_downtime: Downtime,
-    /// What senders may still add to their expiries.
+    /// What senders may still add to their expiries, or count as ticks because the ledger has answered while it held its clock.
     allowed_downtime: Downtime,
     has_compared_origin: bool,
 }
@@ -90,7 +90,7 @@ impl TickClock {
         self.compute_lead(now, self.recent_downtime)
     }
 
-    /// Returns by how many ticks a sender may have extended its default expiry.
+    /// Returns by how many ticks a sender may have extended its default expiry, or be ahead of this node.
     pub fn estimate_sender_lead(&self, now: NodeTime) -> u64 {
         self.compute_lead(now, self.allowed_downtime)
     }
@@ -176,7 +176,13 @@ impl TickClock {
         let earliest_ms = self.to_ms(tick.0);
         // Half a tick, so that a query that came too early is repeated no sooner than half a tick later.
         let latest_ms = earliest_ms.saturating_add(now.ms_since(requested_at) + self.tick_ms / 2);
-        (self.ledger_ms, self.reference_time) = (self.estimate_ledger_ms(now).clamp(earliest_ms, latest_ms), now);
+        let estimated_ms = self.estimate_ledger_ms(now);
+        (self.ledger_ms, self.reference_time) = (estimated_ms.clamp(earliest_ms, latest_ms), now);
+        // `observe_heartbeat` counts the correction that ends a disconnection.
+        let stall_ms = estimated_ms.saturating_sub(latest_ms);
+        if self.disconnected_at.is_none() && stall_ms >= self.to_ms(MIN_ORIGIN_CHANGE_TICKS) {
+            self.allowed_downtime.add_outage(now, stall_ms, DOWNTIME_ALLOWANCE_MS);
+        }
     }
 
     fn estimate_latest_ms(&self, now: NodeTime) -> u64 {
