@@ -58,6 +58,7 @@ mod restored_receivers;
 mod restored_results;
 mod restored_swaps;
 mod results;
+mod retry_budget;
 mod routing;
 mod scenario;
 mod slow_peers;

@@ -133,6 +133,10 @@ impl ActivePayment {
         self.deadline_history.is_refused && self.deadline_terms.timeout_seconds.is_none()
     }
 
+    pub(super) fn has_missed_deadline(&self) -> bool {
+        self.deadline_history.missed_count > 0
+    }
+
     /// Returns whether the request's `timeout_seconds` forbids another attempt. A granted reservation continues its attempt.
     pub(super) fn has_timed_out(&self, context: &Context) -> bool {
         self.deadline_terms.timeout_seconds.is_some()

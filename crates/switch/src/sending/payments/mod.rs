@@ -10,6 +10,7 @@ mod record;
 mod request_checks;
 mod reservation;
 mod restarts;
+mod retry_budget;
 mod route;
 mod route_history;
 mod send_rate;
@@ -40,6 +41,7 @@ use self::{
     attempt::{Step, UNAVAILABLE_RETRY_DELAY_MS},
     deadline::{PaymentIdSource, RouteDelays},
     prepayment::PrepaidReceivers,
+    retry_budget::RetryBudget,
     send_window::SendWindow,
 };
 use crate::{
@@ -90,6 +92,7 @@ pub(crate) struct OutboundPayments {
     retry_times: BTreeMap<u64, NodeTime>,
     /// The failures that wait for the lease, by payment index.
     withheld_failures: BTreeMap<u64, Step>,
+    retry_budget: RetryBudget,
     window: SendWindow,
     /// Until then, a payment waits for a slot if its only usable channels are full.
     catching_up_until: NodeTime,
@@ -113,6 +116,7 @@ impl OutboundPayments {
             undecided_indices: BTreeSet::new(),
             retry_times: BTreeMap::new(),
             withheld_failures,
+            retry_budget: RetryBudget::default(),
             window,
             payment_ids: PaymentIdSource::default(),
             prepaid_receivers: PrepaidReceivers::default(),
@@ -395,8 +399,11 @@ impl OutboundPayments {
         if matches!(failure.code, Some(FailureCode::PeerUnavailable | FailureCode::NodeUnavailable)) {
             self.catching_up_until = context.now().add_ms(restarts::CATCH_UP_MS);
         }
-        let is_overloaded = failure.code == Some(FailureCode::NodeOverloaded);
-        let step = if is_overloaded { self.pace_overload_retry(context, index, step) } else { step };
+        let step = match failure.code {
+            Some(FailureCode::NodeOverloaded) => self.pace_overload_retry(context, index, step),
+            Some(FailureCode::PeerUnavailable) => self.apply_retry_budget(context.now(), index, is_last, step),
+            _ => step,
+        };
         self.take_step(context, lost_period, index, if is_last { Step::Fail("no_route") } else { step });
     }
 
@@ -437,6 +444,7 @@ impl OutboundPayments {
         self.delay_deadlines.remove(&index);
         self.remaining_delays_ms.remove(&index);
         self.retry_times.remove(&index);
+        self.retry_budget.remove_payment(index);
     }
 
     pub fn can_delay_payment(&self, now: NodeTime, index: u64) -> bool {

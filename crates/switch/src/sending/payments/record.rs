@@ -25,7 +25,7 @@ use crate::{
     runtime::NodeTime,
 };
 
-const DEFAULT_ATTEMPT_COUNT: u32 = 8;
+pub(super) const DEFAULT_ATTEMPT_COUNT: u32 = 8;
 const DEFAULT_BASE_FEE_LIMIT: Msat = Msat(50_000);
 /// A payment that the receiver will hold for longer is not endorsed by default.
 const MAX_ENDORSED_HOLD_MS: u64 = 1000;
