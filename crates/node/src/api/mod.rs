@@ -87,6 +87,7 @@ pub struct Api {
     transaction_permits: Arc<Semaphore>,
     /// One entry for each held permit of `transaction_permits`.
     pending_nonces: Arc<std::sync::Mutex<Vec<u64>>>,
+    rebalance_locks: rebalance::RebalanceLocks,
     read_timeout: Duration,
 }
 
@@ -120,6 +121,7 @@ impl Api {
             quote_permits: Arc::new(Semaphore::new(MAX_QUOTE_COUNT)),
             transaction_permits: Arc::new(Semaphore::new(MAX_PENDING_TRANSACTION_COUNT)),
             pending_nonces: Arc::default(),
+            rebalance_locks: Default::default(),
             read_timeout: API_READ_TIMEOUT,
         }
     }

@@ -1,5 +1,10 @@
 //! Moves funds between two own channels, by two splices or by a payment around a circle, whichever is cheaper.
 
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, Weak},
+};
+
 use sablewire_api::{
     ApiError, ErrorCode, InvoiceRequest, PaymentOptions, PaymentStatus, PaymentView, RebalanceMethod, RebalanceRequest,
     RebalanceResult,
@@ -22,15 +27,26 @@ struct Rebalance {
     splice_fee: Msat,
 }
 
+/// Serializes the requests with one nonce. Concurrent ones could each choose another method, or take each other's receipts.
+#[derive(Default)]
+pub(super) struct RebalanceLocks(Mutex<BTreeMap<u64, Weak<tokio::sync::Mutex<()>>>>);
+
+impl RebalanceLocks {
+    fn get_lock(&self, nonce: u64) -> Arc<tokio::sync::Mutex<()>> {
+        let mut locks = self.0.lock().unwrap();
+        locks.retain(|_, lock| lock.strong_count() > 0);
+        let lock = locks.get(&nonce).and_then(Weak::upgrade).unwrap_or_default();
+        locks.insert(nonce, Arc::downgrade(&lock));
+        lock
+    }
+}
+
 fn create_conflict(message: String) -> ApiError {
     ApiError::new(ErrorCode::Conflict, message)
 }
 
 impl Api {
-    pub(super) async fn rebalance_channels(
-        self: std::sync::Arc<Self>,
-        request: RebalanceRequest,
-    ) -> ApiResult<RebalanceResult> {
+    pub(super) async fn rebalance_channels(self: Arc<Self>, request: RebalanceRequest) -> ApiResult<RebalanceResult> {
         let RebalanceRequest { from_scid, to_scid, amount_msat, .. } = request;
         if from_scid == to_scid {
             return Err(reject_argument(format!("from_scid and to_scid are both {from_scid}")));
@@ -41,6 +57,7 @@ impl Api {
         let nonce = choose_nonce("sablewire 1 rebalance nonce", request.idempotency_key.as_deref())?;
         // A client that disconnects must not leave the funds in the account.
         let task = tokio::spawn(async move {
+            let _guard = self.rebalance_locks.get_lock(nonce).lock_owned().await;
             let (method, fee_msat) = self.execute_rebalance(request, nonce).await?;
             let call = self.driver.call(move |driver| {
                 let (from, to) = (get_channel(&driver.switch, from_scid)?, get_channel(&driver.switch, to_scid)?);
@@ -95,6 +112,14 @@ impl Api {
             Some(view) if view.amount_msat != rebalance.request.amount_msat => {
                 let message = format!("idempotency_key belongs to a rebalance of amount_msat {}", view.amount_msat);
                 return Err(create_conflict(message));
+            }
+            Some(PaymentView { routes, .. })
+                if has_payment
+                    && routes.iter().any(|route| {
+                        (route.scids.first(), route.scids.last()) != (Some(&from_scid), Some(&to_scid))
+                    }) =>
+            {
+                return Err(create_conflict("idempotency_key belongs to a rebalance of other channels".into()));
             }
             Some(PaymentView { status: PaymentStatus::Settled, .. }) => return Ok((RebalanceMethod::Circular, spent)),
             Some(PaymentView { status: PaymentStatus::Pending, .. }) => {

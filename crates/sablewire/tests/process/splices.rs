@@ -102,6 +102,8 @@ fn rebalance_takes_the_cheaper_method_within_its_limit() {
         let expected = if key == "first" { (json!("splice"), 2000) } else { (json!("circular"), 202) };
         assert_eq!((result["method"].clone(), get_integer(&result, "/fee_msat")), expected);
     }
+    let arguments = ["rebalance", &to_text, &from_text, "1000000", "--idempotency-key", "second"];
+    assert_command_fails(&alice.directory, &arguments, 2, "idempotency_key belongs to a rebalance");
     network.wait_until_drained();
     assert_eq!([from_scid, to_scid].map(|scid| get_local_balance(alice, scid)), [balance_msat - 2_002_202, 2_000_000]);
 }
@@ -123,4 +125,23 @@ fn depleted_channel_raises_an_alert() {
         [&alert["kind"], &alert["scid"], &alert["refused_count"]],
         [&json!("depleted"), &json!(scid), &json!(1)]
     );
+}
+
+#[test]
+fn concurrent_repeats_of_a_rebalance_have_one_result() {
+    let network = Network::start();
+    let (bob, [from_scid, to_scid]) = (&network.bob, [network.scids[1], network.scids[0]]);
+    let (token, balance_msat) = (bob.read_token(Scope::Admin), get_local_balance(bob, to_scid));
+    for index in 0..5 {
+        let body = json!({"from_scid": from_scid, "to_scid": to_scid, "amount_msat": 1000, "idempotency_key": format!("key-{index}")}).to_string();
+        std::thread::scope(|scope| {
+            for _ in 0..12 {
+                scope.spawn(|| {
+                    let (status, text) = bob.send_request(&token, "POST", "/v1/rebalance", &body);
+                    assert_eq!(status, 200, "{text}");
+                });
+            }
+        });
+    }
+    assert_eq!(get_local_balance(bob, to_scid), balance_msat + 5000);
 }
