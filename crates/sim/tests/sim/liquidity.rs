@@ -9,10 +9,10 @@ use sablewire_switch::config::LiquidityConfig;
 use crate::support::*;
 
 /// Ten of them drain a channel.
-const LARGE_AMOUNT: Msat = Msat(DEPOSIT.0 / 10);
+pub const LARGE_AMOUNT: Msat = Msat(DEPOSIT.0 / 10);
 const REFILL_COST: Msat = Msat(2000);
 
-fn start_line_with(configure: impl FnOnce(&mut LiquidityConfig)) -> World {
+pub fn start_line_with(configure: impl FnOnce(&mut LiquidityConfig)) -> World {
     let mut world = start_network(&[[A, B], [B, C]], |config| configure(&mut config.switch.liquidity));
     world.run_for(100);
     world
@@ -30,7 +30,7 @@ fn start_payments(world: &mut World, path: &[NodeIndex], amount_msat: Msat, coun
     }
 }
 
-fn send_payments(world: &mut World, path: &[NodeIndex], amount_msat: Msat, count: usize) {
+pub fn send_payments(world: &mut World, path: &[NodeIndex], amount_msat: Msat, count: usize) {
     let settled_count = count_results(world, PaymentStatus::Settled);
     start_payments(world, path, amount_msat, count);
     world.run_for(2000);
@@ -41,7 +41,7 @@ fn get_ledger_fees(world: &World, node: NodeIndex) -> Msat {
     world.get_ledger_state().get_account(world.plan.node_ids[node as usize]).fee_paid_msat
 }
 
-fn get_fees(world: &World) -> (u64, u32) {
+pub fn get_fees(world: &World) -> (u64, u32) {
     let policy = world.get_ledger_state().get_channel(BC).unwrap().policies[0].unwrap();
     (policy.base_fee_msat.0, policy.fee_rate_ppm)
 }

@@ -27,7 +27,7 @@ fn is_applied(world: &World, node: NodeIndex, nonce: u64) -> bool {
     world.get_ledger_state().get_splice(world.plan.node_ids[node as usize], nonce).is_some()
 }
 
-fn complete_splice(world: &mut World, node: NodeIndex, scid: Scid, amount: Msat, is_withdrawal: bool) {
+pub fn complete_splice(world: &mut World, node: NodeIndex, scid: Scid, amount: Msat, is_withdrawal: bool) {
     let nonce = start_splice(world, node, scid, amount, is_withdrawal);
     wait_until(world, |world| is_applied(world, node, nonce));
     world.run_for(10);
