@@ -55,11 +55,12 @@ impl WakeFilter {
     }
 
     fn poll_source<T>(&mut self, context: &Context, poll: impl FnOnce(&mut Context) -> Poll<T>) -> Poll<T> {
+        // Each wake-up consumes the registration, even if no source is polled after it.
+        self.set.task.register(context.waker());
         if self.is_idle() {
             return Poll::Pending;
         }
         self.set.woken_bits.fetch_and(!self.bit, SeqCst);
-        self.set.task.register(context.waker());
         let result = poll(&mut Context::from_waker(&self.waker));
         self.is_pending = result.is_pending();
         result
@@ -177,5 +178,20 @@ mod tests {
         let results = [(); 3].map(|()| poll_once(&counter, source.receive()));
         assert_eq!(results, [Poll::Ready(Some(7)), Poll::Ready(Some(8)), Poll::Pending]);
         assert_eq!(source.get_client().poll_count, 5);
+    }
+
+    /// A wake-up consumes the task's waker. The next poll can find every source idle: `select!` has disabled the woken one,
+    /// or the task has cleared its bit before the waking thread has reached `AtomicWaker::wake`.
+    #[test]
+    fn idle_source_wakes_the_task_after_a_wake_up_by_another_source() {
+        let (set, counter) = Default::default();
+        let [(other_sender, mut other_queue), (sender, mut queue)] =
+            [(); 2].map(|()| mpsc::channel(1)).map(|(sender, receiver)| (sender, QueueSource::new(&set, receiver)));
+        assert!(poll_once(&counter, other_queue.receive()).is_pending());
+        for item in 0..2 {
+            assert!(poll_once(&counter, queue.receive()).is_pending());
+            [&other_sender, &sender][usize::from(item)].try_send(item).unwrap();
+            assert_eq!(counter.0.load(SeqCst), item + 1);
+        }
     }
 }
