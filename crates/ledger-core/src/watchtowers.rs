@@ -10,7 +10,7 @@ use sablewire_proto::{
     proof::{ChannelEvidence, DirectionEvidence, Proof},
 };
 
-use crate::LedgerState;
+use crate::{LedgerState, payout::select_paid_proof};
 
 fn create_empty_evidence(scid: Scid) -> ChannelEvidence {
     Side::BOTH.map(|payer| DirectionEvidence::initial(scid, payer))
@@ -30,13 +30,16 @@ impl LedgerState {
         match channel.status {
             ChannelStatus::Open => Err(format!("channel {scid} is open")),
             ChannelStatus::Closing { has_submitted, dispute_end, .. } if !has_submitted[side.index()] => {
-                let (stored, fee) = (&self.disputes[&scid][side.index()], self.parameters.transaction_fee_msat);
-                let stored_amount = stored[side.opposite().index()].proof.header.body.transferred;
+                let (submissions, fee) = (&*self.disputes[&scid], self.parameters.transaction_fee_msat);
+                let mut replaced = submissions.clone();
+                replaced[side.index()] = evidence.to_channel_evidence(side);
                 if tick >= dispute_end {
                     Err(format!("the dispute window of channel {scid} ended at tick {dispute_end}"))
-                } else if *stored == create_empty_evidence(scid) {
-                    Ok((evidence.to_channel_evidence(side) != *stored).then_some(Msat::ZERO))
-                } else if evidence.proof.header.body.transferred > stored_amount.saturating_add(fee) {
+                } else if submissions[side.index()] == create_empty_evidence(scid) {
+                    Ok((replaced != *submissions).then_some(Msat::ZERO))
+                } else if self.compute_min_gain(&replaced, side)
+                    > self.compute_min_gain(submissions, side) + i128::from(fee.0)
+                {
                     self.check_credit(author, fee)
                 } else {
                     Ok(None)
@@ -44,6 +47,12 @@ impl LedgerState {
             }
             _ => Ok(None),
         }
+    }
+
+    /// Returns what `side` is owed by `submissions`, less what it owes if its peer registers every HTLC that it can claim.
+    fn compute_min_gain(&self, submissions: &[ChannelEvidence; 2], side: Side) -> i128 {
+        select_paid_proof(submissions, side.opposite(), |lock| self.is_registered_in_time(lock)).0
+            - select_paid_proof(submissions, side, |_| true).0
     }
 
     pub(crate) fn record_watchtower_response(&mut self, author: &NodeId, scid: Scid, evidence: &PeerEvidence) {

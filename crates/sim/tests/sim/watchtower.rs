@@ -125,3 +125,30 @@ fn peer_cannot_claim_an_htlc_that_it_has_released() {
     submit_response(&mut world, C, &responses[&(A, AB)]);
     assert_eq!(wait_for_gain(&mut world), Msat::ZERO);
 }
+
+#[test]
+fn replacement_costs_a_fee_only_if_it_raises_the_payout() {
+    for (is_honest_close, expected_fee_count) in [(true, 0), (false, 2)] {
+        let mut world = start_with_cheater();
+        let copies = pay_watched_node(&mut world, 3);
+        let outage_ms = get_dispute_window_ms(&world) + 20_000;
+        world.inject_fault(A, Kill, outage_ms);
+        let get_account_balance =
+            |world: &World| world.get_ledger_state().get_account(world.plan.node_ids[A as usize]).balance_msat;
+        let initial_balance = get_account_balance(&world);
+        if is_honest_close {
+            let evidence = sign_evidence(&world, B, AB);
+            submit_force_close(&mut world, B, evidence);
+            wait_until(&mut world, |world| !is_open(world, AB));
+        } else {
+            close_with_initial_evidence(&mut world);
+        }
+        for responses in &copies {
+            submit_response(&mut world, C, &responses[&(A, AB)]);
+            world.run_for(500);
+        }
+        let fee = world.get_ledger_state().parameters().transaction_fee_msat;
+        assert_eq!(initial_balance - get_account_balance(&world), Msat(expected_fee_count * fee.0));
+        assert_eq!(wait_for_gain(&mut world), Msat(3 * AMOUNT.0));
+    }
+}
