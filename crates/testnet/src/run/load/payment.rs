@@ -81,7 +81,10 @@ impl LoadGenerator {
                     return Err(RowError::NotStarted(FailureCode::NodeOverloaded.as_str().to_owned()));
                 }
                 // A sender that knows the key returns the payment, so a final refusal also covers earlier requests.
-                Err(ClientError::Api(error)) if !may_have_started || error.code != ErrorCode::Unavailable => {
+                // Status 503 precedes the look-up of the key.
+                Err(ClientError::Api(error))
+                    if !may_have_started || !matches!(error.code, ErrorCode::Unavailable | ErrorCode::NotPrimary) =>
+                {
                     let is_conflict = !may_have_started && error.code == ErrorCode::Conflict;
                     let reason = format!("payment_refused: {error}");
                     return Err(if is_conflict { RowError::Conflict(reason) } else { RowError::NotStarted(reason) });
