@@ -143,7 +143,12 @@ pub async fn measure_ledger(options: LedgerOptions) -> Result<LedgerResult, Test
     let workload = Arc::new(Workload::new(options, network_id, addresses.clone(), graph_runtime.get_handle()));
     let mut workers = Vec::new();
     for clients in idle_clients.chunks(CLIENTS_PER_WORKER) {
-        let assignment = Assignment { network_id, addresses: addresses.clone(), clients: clients.to_vec() };
+        let assignment = Assignment {
+            idle_client_count: idle_clients.len() as u32,
+            network_id,
+            addresses: addresses.clone(),
+            clients: clients.to_vec(),
+        };
         let path = directory.path().join(format!("worker-{}.json", workers.len()));
         workers.push(Worker::start(&replicas.supervisor, path, &assignment).await?);
     }

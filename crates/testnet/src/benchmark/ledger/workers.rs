@@ -28,6 +28,8 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(50);
 pub(super) struct Assignment {
     pub network_id: NodeId,
     pub addresses: Vec<String>,
+    /// Of all workers. It sets the clients' turns for passing their relays.
+    pub idle_client_count: u32,
     /// Each client's index, with its relay addresses.
     pub clients: Vec<(u64, Vec<String>)>,
 }
@@ -81,8 +83,9 @@ impl Worker {
 /// Runs the clients of the assignment at `path` until the process is killed.
 pub(super) async fn run_worker(mut options: LedgerOptions, path: &Path) -> Result<std::convert::Infallible> {
     raise_descriptor_limit(0)?;
-    let Assignment { network_id, addresses, clients } = serde_json::from_slice(&std::fs::read(path)?)?;
-    options.registration_rate = 0;
+    let Assignment { network_id, addresses, idle_client_count, clients } =
+        serde_json::from_slice(&std::fs::read(path)?)?;
+    (options.registration_rate, options.idle_clients) = (0, idle_client_count);
     let workload = Arc::new(Workload::new(options, network_id, addresses, tokio::runtime::Handle::current()));
     workload.load_start.send_replace(Some(Instant::now()));
     for (index, relay_addresses) in clients {
