@@ -13,17 +13,22 @@ pub(super) fn count_attempts<'a>(records: impl Iterator<Item = &'a HtlcRecord>) 
     records.map(|record| record.htlc.lock.hash).filter(|hash| !hash.is_part() || part_locks.insert(*hash)).count()
 }
 
-/// Returns how often the paid ones among `last_hops` have delivered `amount` in full.
-pub(super) fn count_full_payments(last_hops: &[Hop], amount: Msat) -> usize {
-    let paid_records = || last_hops.iter().map(|(_, record)| *record).filter(|record| record.is_paid);
-    let sum_parts = |hash: LockHash| -> Msat {
-        paid_records().filter(|record| record.htlc.lock.hash == hash).map(|record| record.htlc.amount).sum()
-    };
-    let is_full = |hash: LockHash| !hash.is_part() || sum_parts(hash) >= amount;
-    count_attempts(paid_records().filter(|record| is_full(record.htlc.lock.hash)))
-}
-
 impl Checker {
+    /// Returns how often the paid ones among `last_hops` have delivered the full amount: `invoice_amount`, or the sender's if
+    /// the invoice has none.
+    pub(super) fn count_full_payments(&self, last_hops: &[Hop], invoice_amount: Msat) -> usize {
+        let paid_records = || last_hops.iter().map(|(_, record)| *record).filter(|record| record.is_paid);
+        let is_full = |hash: LockHash| {
+            let parts = paid_records().filter(|record| record.htlc.lock.hash == hash);
+            let hops = self.list_htlcs().filter(|(_, record)| record.htlc.lock.hash == hash);
+            let totals = hops.filter_map(|(_, record)| Some(self.payments_by_onion.get(&record.onion_id)?.amount));
+            parts.map(|record| record.htlc.amount).sum::<Msat>() >= totals.fold(invoice_amount, Msat::max)
+        };
+        count_attempts(
+            paid_records().filter(|record| !record.htlc.lock.hash.is_part() || is_full(record.htlc.lock.hash)),
+        )
+    }
+
     pub(super) fn check_parts(&self, world: &World) -> CheckResult {
         for (hash, first_hops) in self.group_parts() {
             let (direction, first) = first_hops[0];

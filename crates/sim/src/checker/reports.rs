@@ -7,12 +7,7 @@ use sablewire_proto::{Msat, PaymentHash, Timestamp, lock::LockKind};
 use sablewire_scenario::NodeIndex;
 use sablewire_switch::Switch;
 
-use super::{
-    CheckResult, Checker,
-    exceptions::Hop,
-    outcome::get_switch,
-    parts::{count_attempts, count_full_payments},
-};
+use super::{CheckResult, Checker, exceptions::Hop, outcome::get_switch, parts::count_attempts};
 use crate::World;
 
 /// Distinguishes a payment from a request that is repeated after a data loss, which can have the same key and index.
@@ -143,6 +138,8 @@ impl Checker {
                             .map(|hop| hop.1)
                             .filter(|record| record.htlc.lock.hash.kind() == LockKind::Attempt),
                     ) < view.attempt_count as usize
+                        // A refused part can be the only recorded one of its attempt.
+                        || (view.routes.len() > 1 && view.routes.iter().all(|route| !self.is_reliable(route.scids[0])))
                         || own_attempts
                             .clone()
                             .max_by_key(|hop| hop.1.added_at_ms)
@@ -176,7 +173,7 @@ impl Checker {
                     || self.sent_last_hops.get(&(node, payment_hash)).into_iter().flatten().any(|&(scid, htlc)| {
                         !self.is_reliable(scid) && records.iter().all(|hop| (hop.0.scid, hop.1.htlc) != (scid, htlc))
                     });
-                let paid_count = count_full_payments(&records, view.invoice.amount_msat);
+                let paid_count = self.count_full_payments(&records, view.invoice.amount_msat);
                 // `check_parts` allows this only beside a cheater or after a data loss.
                 let is_paid_in_part = paid_count == 0 && records.iter().any(|(_, record)| record.is_paid);
                 let is_shared =
