@@ -18,6 +18,8 @@ enum ParallelRule {
     AddAwaitsEveryChannel,
     /// A channel that cannot take the add is exempt only if the witness shows that the disk has every write.
     FullChannelNeedsWitness,
+    /// A stale node drops a successor that the next peer has not received.
+    UndeliveredAddIsDropped,
 }
 
 #[derive(Clone, Debug)]
@@ -40,6 +42,8 @@ struct Disk {
     add: Add,
     has_successor: [bool; CHANNEL_COUNT],
     is_unwitnessed: [bool; CHANNEL_COUNT],
+    /// The ledger shows that another process has run without this disk's last write.
+    is_stale: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -60,7 +64,11 @@ enum Action {
     ReceiveAdd,
     DecideDeferredAdd,
     TakeBackup,
-    Restart { is_rolled_back: bool },
+    /// The backup gets the decision, which a power loss then drops from the disk.
+    CopyUnsyncedWrite,
+    Restart {
+        is_rolled_back: bool,
+    },
     ToggleFull(usize),
     Deliver(usize),
     Verify(usize),
@@ -102,6 +110,8 @@ impl Model for ParallelChannelModel {
         push_if(state.disk.add == Add::Missing, Action::ReceiveAdd);
         push_if(state.disk.add == Add::Deferred && self.is_add_ready(state), Action::DecideDeferredAdd);
         push_if(true, Action::TakeBackup);
+        let is_unsynced = state.disk.add == Add::Decided && !state.is_delivered.contains(&true);
+        push_if(state.start_count == 0 && is_unsynced, Action::CopyUnsyncedWrite);
         for is_rolled_back in [false, true] {
             push_if(state.start_count < MAX_START_COUNT, Action::Restart { is_rolled_back });
         }
@@ -119,9 +129,14 @@ impl Model for ParallelChannelModel {
             Action::ReceiveAdd if state.disk.has_successor.contains(&true) => next.disk.add = Add::Orphan,
             Action::ReceiveAdd => next.disk.add = Add::Deferred,
             Action::DecideDeferredAdd => next.decide_add(),
-            // The model of payments covers a backup with an undelivered add.
+            // The model of payments covers a durable add that is undelivered.
             Action::TakeBackup if state.disk.has_successor == state.is_delivered => next.backup = state.disk,
             Action::TakeBackup => {}
+            Action::CopyUnsyncedWrite => {
+                next.backup = Disk { is_stale: true, ..state.disk };
+                next.disk = Disk { is_unwitnessed: [true; CHANNEL_COUNT], ..Disk::default() };
+                (next.start_count, next.is_unverified) = (1, [true; CHANNEL_COUNT]);
+            }
             Action::Restart { is_rolled_back } => {
                 (next.start_count, next.is_unverified) = (state.start_count + 1, [true; CHANNEL_COUNT]);
                 if is_rolled_back {
@@ -132,8 +147,11 @@ impl Model for ParallelChannelModel {
             Action::Deliver(index) => next.is_delivered[index] = true,
             Action::Verify(index) => {
                 (next.is_unverified[index], next.disk.is_unwitnessed[index]) = (false, false);
-                if state.is_delivered[index] && !state.disk.has_successor[index] {
-                    (next.disk.add, next.disk.has_successor[index]) = (Add::Orphan, true);
+                let drops_add = state.disk.is_stale && self.removed_rule != Some(ParallelRule::UndeliveredAddIsDropped);
+                if state.is_delivered[index] != state.disk.has_successor[index]
+                    && (state.is_delivered[index] || drops_add)
+                {
+                    (next.disk.add, next.disk.has_successor[index]) = (Add::Orphan, state.is_delivered[index]);
                 }
             }
         }
@@ -173,6 +191,10 @@ pub(crate) fn list_quick_checks() -> Vec<Box<dyn Check>> {
 }
 
 pub(crate) fn list_mutants() -> Vec<Box<dyn Check>> {
-    let rules = [ParallelRule::AddAwaitsEveryChannel, ParallelRule::FullChannelNeedsWitness];
+    let rules = [
+        ParallelRule::AddAwaitsEveryChannel,
+        ParallelRule::FullChannelNeedsWitness,
+        ParallelRule::UndeliveredAddIsDropped,
+    ];
     rules.map(|rule| Box::new(ParallelChannelModel { removed_rule: Some(rule) }) as Box<dyn Check>).into()
 }

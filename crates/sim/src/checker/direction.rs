@@ -213,6 +213,12 @@ impl Direction {
         self.truncate_history(sequence);
     }
 
+    /// Returns whether the payer had stored `header` in a history that it has abandoned.
+    pub fn has_lost_header(&self, header: &ProofHeader) -> bool {
+        let mut proofs = self.lost_histories.iter().filter_map(|history| history.proofs.get(header.sequence as usize));
+        proofs.any(|(stored, _)| stored == header)
+    }
+
     /// Returns to a lost history if it contains both `header`, which the payee has stored, and the payee's previous proof.
     pub fn select_received_history(&mut self, header: &ProofHeader) {
         if self.contains_header(header) || header.sequence <= self.received_sequence {

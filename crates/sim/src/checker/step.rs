@@ -53,8 +53,10 @@ impl Checker {
         // It also drops the undelivered proofs that spend what the cheater has withdrawn.
         let is_overdrawn = self.nodes[node as usize].overdrawn_scids.contains(&channel.scid)
             && header.sequence >= direction.received_sequence;
+        // A forgery can make it stale, so that it drops the adds that its peer does not show.
+        let is_stale_cheater = !self.is_honest(node) && self.nodes[node as usize].stale_start_ms.is_some();
         ensure!(
-            has_lost_data || is_forged || is_overdrawn || header.sequence >= sequence,
+            has_lost_data || is_forged || is_overdrawn || is_stale_cheater || header.sequence >= sequence,
             "durability",
             "node {node} went from proof {sequence} to {header:?}"
         );
@@ -429,6 +431,8 @@ impl Checker {
         let direction = &self.directions[&(header.scid, header.payer)];
         ensure!(
             direction.contains_header(header)
+                // A copy of the payee's unsynced write can hold a proof that its restored payer has dropped since.
+                || (self.has_lost_data(direction.payee) && direction.has_lost_header(header))
                 || (self.has_lost_data(direction.payer) && !self.is_bound(direction.payee, header.scid))
                 || (direction.is_diverged && direction.diverged_headers.contains(header)),
             "durable before sent",

@@ -17,6 +17,7 @@ mod disk_tokens;
 mod duplicate_claims;
 mod feeds;
 mod forked_backups;
+mod forked_successors;
 mod hidden_data_loss;
 mod invoices;
 mod jamming;

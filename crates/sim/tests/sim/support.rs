@@ -73,12 +73,16 @@ pub fn build_scenario(channel_ends: &[[NodeIndex; 2]]) -> Scenario {
 }
 
 pub fn start_network(channel_ends: &[[NodeIndex; 2]], configure: impl FnOnce(&mut WorldConfig)) -> World {
+    start_scenario(&build_scenario(channel_ends), configure)
+}
+
+pub fn start_scenario(scenario: &Scenario, configure: impl FnOnce(&mut WorldConfig)) -> World {
     let mut config = WorldConfig::new(TICK_MS, AdmissionConfig::default());
     (config.is_checked, config.switch.admission.policy) = (true, PolicyKind::UpfrontOnly);
     config.is_traced = std::env::var_os("SABLEWIRE_SIM_TRACE").is_some();
     config.lease_ms = LEASE_MS;
     configure(&mut config);
-    World::new(&build_scenario(channel_ends), config).unwrap()
+    World::new(scenario, config).unwrap()
 }
 
 pub fn start_line() -> World {

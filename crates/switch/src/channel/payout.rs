@@ -44,10 +44,13 @@ impl Switch {
             return self.context.waits.schedule(Task::Link(scid), Deadline::Tick(tick));
         }
         if is_stale {
+            // Another disk may have forwarded the source of an undelivered add on a parallel channel, which the settle is for.
+            let may_be_replaced = link.has_peer_submitted() && self.has_parallel_channel(scid);
             let is_outcome_unknown = |key: HtlcKey, outgoing: &OutgoingHtlc| {
                 // The paid proof may supersede the update that detached an HTLC.
                 let may_be_pending = !plan.is_own_proof_paid && link.has_unacknowledged_removal(key.id);
-                (outgoing.placement == Placement::InChannel || may_be_pending) && key.id < plan.next_outgoing_id
+                (outgoing.placement == Placement::InChannel || may_be_pending)
+                    && (key.id < plan.next_outgoing_id || may_be_replaced)
             };
             let tags = &answer.outgoing_tags;
             let find_tag = |id| Some(tags[tags.binary_search_by_key(&id, |(id, _)| *id).ok()?].1);

@@ -178,7 +178,8 @@ impl Switch {
             return;
         }
         let shown_sequence = link.channel().outgoing.sequence();
-        match plan_rebuild(&self.context, link, &self.state.circuits, &self.state.recovery, &message) {
+        let (circuits, recovery) = (&self.state.circuits, &self.state.recovery);
+        match plan_rebuild(&self.context, link, circuits, recovery, &message, self.has_parallel_channel(scid)) {
             Ok(rebuild) => self.rebuild_channel(&message, rebuild),
             Err(error) => {
                 // The refusal can outlast the incoming leg of a swap. Openings and tags authenticate themselves.

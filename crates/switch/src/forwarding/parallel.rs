@@ -22,6 +22,10 @@ impl Switch {
         scids.iter().map(|scid| links.get(*scid))
     }
 
+    pub(crate) fn has_parallel_channel(&self, scid: Scid) -> bool {
+        self.list_parallel_links(scid).nth(1).is_some()
+    }
+
     /// Admits `offer` on a parallel channel, after its own has refused it with `error`, and sets `offer.scid` to that.
     /// The incoming HTLC `key` must pay the fees and the expiry delta of the substitute.
     pub(super) fn admit_on_parallel_channel(

@@ -46,6 +46,7 @@ pub(crate) fn plan_rebuild(
     circuits: &CircuitMap,
     recovery: &Recovery,
     message: &Reestablish,
+    has_parallel_channel: bool,
 ) -> Result<Option<Rebuild>, RebuildError> {
     let (current, scid, side) = (link.channel(), link.scid(), link.info().side);
     let (outgoing, incoming) = (&message.evidence[side.index()], &message.evidence[side.opposite().index()]);
@@ -64,7 +65,9 @@ pub(crate) fn plan_rebuild(
     let received_proof = if has_gap { &incoming.proof } else { &current.incoming.proof };
     let reserved = message.splices.reservation.compute_amount(current.splices.withdrawn[side.index()]);
     let has_abandoned_updates = recovery.is_channel_stale(scid)
-        && (is_agreed || current.has_unfunded_update(&outgoing.proof, received_proof, reserved))
+        && (is_agreed
+            || current.has_unfunded_update(&outgoing.proof, received_proof, reserved)
+            || may_have_replaced_add(link, recovery, &outgoing.proof, has_parallel_channel))
         && (current.acknowledged_sequence()..current.outgoing.sequence()).contains(&outgoing.sequence());
     // The peer adopts a stored proof that conflicts with an unacknowledged one. It cannot withdraw an acknowledged one.
     let must_be_successor = has_gap
@@ -116,6 +119,24 @@ pub(crate) fn plan_rebuild(
     }
     let is_loss_known = is_loss_proven && !shows_new_loss(context, link, message);
     Ok(Some(Rebuild { channel, is_loss_proven, is_loss_known, settles }))
+}
+
+/// Returns whether the stored outgoing proof has an add, beyond `delivered_proof`, whose lock another disk of this node may have
+/// let succeed without it: on a parallel channel, or by refusing a part that its sender has replaced. A settle or a registration
+/// of that lock would pay a retransmission too.
+fn may_have_replaced_add(
+    link: &Link,
+    recovery: &Recovery,
+    delivered_proof: &Proof,
+    has_parallel_channel: bool,
+) -> bool {
+    let next_id = delivered_proof.header.body.next_htlc_id;
+    let is_first_session = !recovery.record().first_new_htlc_ids.contains_key(&link.scid());
+    // The rebuild after a rollback of the memory drops no undecided HTLC.
+    is_first_session
+        && !recovery.follows_rollback()
+        && (link.channel().outgoing.proof.htlcs.iter())
+            .any(|htlc| htlc.id >= next_id && (has_parallel_channel || htlc.lock.hash.is_part()))
 }
 
 /// Returns whether `message` shows this node's signature, from after its last rebuild, on something that `link` lacks.

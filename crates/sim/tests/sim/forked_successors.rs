@@ -1,0 +1,102 @@
+//! B restores a copy of its files with an undelivered forward, which a power loss has dropped from the original. The
+//! original has since forwarded that HTLC on a parallel channel, or refused it.
+
+use sablewire_api::{HoldAction::Settle, InvoiceRequest, InvoiceStatus, PaymentStatus, PeerLimits};
+use sablewire_proto::{Msat, Scid, invoice::Invoice, wire::PeerMessage};
+use sablewire_scenario::FaultAction::Kill;
+use sablewire_sim::{Payload, Situation, World};
+
+use crate::support::*;
+
+const PARALLEL: Scid = Scid(3);
+
+fn count_outgoing_htlcs(world: &World, scid: Scid) -> usize {
+    get_channel(world, B, scid).outgoing.proof.htlcs.len()
+}
+
+/// B's backup has the successor on `PARALLEL`, because `BC` was full. C has accepted the one on `BC`, and holds it for 3 s.
+fn fork_successor() -> (World, Invoice) {
+    let mut scenario = build_scenario(&[[A, B], [B, C], [B, C]]);
+    scenario.topology.channels[1].policies[0].max_htlc_count = 1;
+    let mut world = start_scenario(&scenario, |_| {});
+    let blocking_invoice = send_held_payment(&mut world, &[A, B, C], 30_000);
+    let invoice = create_invoice(&mut world, C, build_request(Settle, 3000));
+    world.run_for(1000);
+    world.back_up_unsynced_write(B);
+    pay_invoice(&mut world, &[A, B, C], &invoice, Some(EXPIRY));
+    wait_until(&mut world, |world| world.find_switch(B).is_none());
+    cancel_invoice(&mut world, C, blocking_invoice.payment_hash);
+    wait_until(&mut world, |world| get_invoice_status(world, C, &invoice) == InvoiceStatus::Accepted);
+    assert_eq!(get_channel(&world, C, PARALLEL).incoming.sequence(), 0);
+    (world, invoice)
+}
+
+/// Restores B's backup, and asserts that it has one HTLC on the channel `scid`.
+fn restore_fork(world: &mut World, restore: Restore, scid: Scid) {
+    restore_disk(world, B, restore, 0);
+    wait_until(world, |world| world.find_switch(B).is_some());
+    assert_eq!((world.coverage.get_count(Situation::UnsyncedBackupRestore), count_outgoing_htlcs(world, scid)), (1, 1));
+}
+
+#[track_caller]
+fn assert_forwarder_gains(mut world: World, invoice: &Invoice) {
+    world.run_for(10_000);
+    let result = world.drain_and_verify(600_000);
+    let gain_msat = compute_gain(&world, B);
+    assert!(gain_msat >= 0, "the forwarder's gain_msat is {gain_msat}");
+    assert_eq!((result, get_status(&world, A, invoice.payment_hash)), (Ok(()), PaymentStatus::Settled));
+}
+
+#[test]
+fn successor_on_a_parallel_channel_is_not_paid_twice() {
+    for (restore, (is_settled, is_closed_first)) in combine_cases(
+        [Restore::Backup, Restore::HiddenRollback],
+        [(false, false), (true, false), (false, true), (true, true)],
+    ) {
+        let (mut world, invoice) = fork_successor();
+        if is_closed_first {
+            world.close_channel(C, PARALLEL, true);
+            wait_until(&mut world, |world| !is_open(world, PARALLEL));
+        }
+        if is_settled {
+            wait_until(&mut world, |world| get_invoice_status(world, C, &invoice) == InvoiceStatus::Settled);
+        }
+        restore_fork(&mut world, restore, PARALLEL);
+        assert_forwarder_gains(world, &invoice);
+    }
+}
+
+/// The sender has replaced the refused part, and the receiver has registered the lock of all parts.
+#[test]
+fn refused_part_is_not_paid_by_the_registration_of_its_replacement() {
+    const BD: Scid = Scid(2);
+    for is_closed_first in [false, true] {
+        let mut scenario = build_scenario(&[[A, B], [B, D], [A, C], [C, D], [A, E], [E, D]]);
+        // The first parts avoid E.
+        scenario.topology.channels[5].policies[0].base_fee_msat = Msat(3_000_000);
+        let mut world = start_scenario(&scenario, |_| {});
+        let request = InvoiceRequest { amount_msat: Msat(DEPOSIT.0 / 10 * 11), ..InvoiceRequest::default() };
+        let (invoice, peer) = (create_invoice(&mut world, D, request), world.plan.node_ids[D as usize]);
+        world.run_for(1000);
+        world.back_up_unsynced_write(B);
+        world.inject_fault(C, Kill, 500);
+        world.set_interceptor(|_, envelope| {
+            envelope.source != C || !matches!(envelope.payload, Payload::Peer(PeerMessage::Fulfill { .. }))
+        });
+        pay_with_retries(&mut world, A, &invoice).unwrap();
+        wait_until(&mut world, |world| world.find_switch(B).is_none());
+        wait_until(&mut world, |world| world.find_switch(B).is_some());
+        let limits = PeerLimits { max_outgoing_htlc_count: Some(0), ..PeerLimits::default() };
+        world.execute_command(B, |switch| switch.set_peer_limits(peer, limits));
+        wait_for_status(&mut world, A, invoice.payment_hash, PaymentStatus::Settled);
+        let coverage = world.compute_coverage();
+        assert_eq!([Situation::ReplacedPart, Situation::RegisteredParts].map(|kind| coverage.get_count(kind)), [1, 1]);
+        if is_closed_first {
+            world.close_channel(D, BD, true);
+            wait_until(&mut world, |world| !is_open(world, BD));
+        }
+        world.partition_hosts(B, D, 1000);
+        restore_fork(&mut world, Restore::Backup, BD);
+        assert_forwarder_gains(world, &invoice);
+    }
+}
