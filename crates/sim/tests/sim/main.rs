@@ -42,6 +42,7 @@ mod onion_jobs;
 mod overload;
 mod own_settles;
 mod parallel_channels;
+mod part_sweep;
 mod parts;
 mod payment_flow;
 mod peer_input;
