@@ -213,10 +213,10 @@ impl Direction {
         self.truncate_history(sequence);
     }
 
-    /// Returns whether the payer had stored `header` in a history that it has abandoned.
-    pub fn has_lost_header(&self, header: &ProofHeader) -> bool {
+    /// Returns the amount in flight at `header`, if the payer had stored that in a history that it has abandoned.
+    pub fn find_lost_in_flight(&self, header: &ProofHeader) -> Option<Msat> {
         let mut proofs = self.lost_histories.iter().filter_map(|history| history.proofs.get(header.sequence as usize));
-        proofs.any(|(stored, _)| stored == header)
+        proofs.find(|(stored, _)| stored == header).map(|(_, in_flight)| *in_flight)
     }
 
     /// Returns to a lost history if it contains both `header`, which the payee has stored, and the payee's previous proof.

@@ -17,9 +17,9 @@ impl Checker {
     /// Returns whether the payee of the paid `hop` may have failed to pay the next one.
     pub(super) fn may_keep_payment(&self, world: &World, hop @ (_, record): Hop) -> bool {
         let successor = self.find_htlcs(record.next_onion_id).next();
-        if record.next_scid.is_some_and(|scid| !self.is_reliable(scid))
-            && successor.is_none_or(|hop| !self.is_hop_reliable(hop))
-        {
+        // The successor can be on a parallel channel of the one that the onion names.
+        let is_named_channel_unreliable = record.next_scid.is_some_and(|scid| !self.is_reliable(scid));
+        if successor.map_or(is_named_channel_unreliable, |hop| !self.is_hop_reliable(hop)) {
             return true;
         }
         // An owed HTLC is never exempt.

@@ -261,7 +261,8 @@ impl Checker {
             let header = &proof.header.body;
             self.check_header_is_stored(header)?;
             let direction = &self.directions[&(header.scid, header.payer)];
-            let in_flight = direction.proofs[header.sequence as usize].1;
+            let in_flight =
+                direction.find_lost_in_flight(header).unwrap_or_else(|| direction.proofs[header.sequence as usize].1);
             expected[index] += i128::from(direction.deposit.0) - i128::from((header.transferred + in_flight).0);
             expected[index] += super::splices::compute_net_splices(&channel.splices, header.payer);
             expected[1 - index] += i128::from(header.transferred.0);
@@ -432,7 +433,7 @@ impl Checker {
         ensure!(
             direction.contains_header(header)
                 // A copy of the payee's unsynced write can hold a proof that its restored payer has dropped since.
-                || (self.has_lost_data(direction.payee) && direction.has_lost_header(header))
+                || (self.has_lost_data(direction.payee) && direction.find_lost_in_flight(header).is_some())
                 || (self.has_lost_data(direction.payer) && !self.is_bound(direction.payee, header.scid))
                 || (direction.is_diverged && direction.diverged_headers.contains(header)),
             "durable before sent",
