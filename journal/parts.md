@@ -61,6 +61,7 @@ Parts added 0.3% to the instructions of a simulation in which every payment take
 - The planner runs on the driver thread. A split took 7 ms on 50,000 nodes, and 55 ms with a fee limit that nothing meets.
 - A payment that needs parts fails while its receiver does not reach the ledger, instead of waiting.
 - An invoice cannot refuse parts, and has no hints about the receiver's inbound balance.
+- [Its tests](part-tests.md) list further gaps.
 - A sender that loses its disk between two settles does not pay the remaining parts. [The limits](../docs/protocol.md#limits) state it.
 - The model has two parts and no replacement of a part. The campaign has both.
 - When both ends of a channel lose their disks, the campaign's checker excuses a partly paid set. Two of 30,000 seeds needed that, and were not traced.
