@@ -16,8 +16,8 @@ use super::{
     summary::{Summary, get_known_outgoing_scid},
 };
 
-const MAX_SERIES_THREAD_COUNT: usize = 4;
-const MIN_TIMES_PER_THREAD: usize = 7;
+const MAX_SERIES_THREAD_COUNT: usize = 8;
+const MIN_TIMES_PER_THREAD: usize = 4;
 
 /// The channels for which a query needs totals.
 #[derive(Clone, Copy)]
