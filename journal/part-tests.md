@@ -45,7 +45,7 @@ Both traces show limits that `c55bb2d` documents, and use no claim deadline, par
 | 8200032388 | The checker had recorded only the refused part of an attempt whose other parts used a channel that both ends had lost |
 | 8200070181 | A watchtower's proof made the ledger clamp a payout, and the closer refunded too little. It passes since [the refund counts that](splice-tests.md) |
 | 8300000153 | The checker applied its exception for a stale close to the channel that the onion named, not to the substitute |
-| About 20, with the new rule | A cheater's own switch, stale by its forgeries, dropped a proof. One restored payee held a dropped proof. The checker now allows both |
+| 16, with the new rule | A cheater's own switch, stale by its forgeries, dropped a proof. One restored payee held a dropped proof. The checker now allows both |
 
 ## What held
 
