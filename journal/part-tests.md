@@ -45,12 +45,13 @@ Both traces show limits that `c55bb2d` documents, and use no claim deadline, par
 | 8200032388 | The checker had recorded only the refused part of an attempt whose other parts used a channel that both ends had lost |
 | 8200070181 | A watchtower's proof made the ledger clamp a payout, and the closer refunded too little. It passes since [the refund counts that](splice-tests.md) |
 | 8300000153 | The checker applied its exception for a stale close to the channel that the onion named, not to the substitute |
+| 8300075911 | Open. After a hidden rollback of the disk, a process is killed before its first write. The witness then vouches for the stored process, and the feed of results reuses an index |
 | 16, with the new rule | A cheater's own switch, stale by its forgeries, dropped a proof. One restored payee held a dropped proof. The checker now allows both |
 
 ## What held
 
 - 6,000 seeds of `part_sweep` settled 2,366 payments in parts. They have unpadded parallel routes, tight fee limits, `max_parts`, two payers, invoices without an amount, outages,
-  force-closes and restores. No fee or part limit was exceeded, no invoice was paid in part or twice, and no forwarder lost funds.
+  force-closes and restores. No fee or part limit was exceeded, no invoice was paid in part or twice, and no forwarder lost funds. Its first 100 seeds catch a planted bug in the fee budget of replacements.
 - The scenario `parts` on real processes settled 1,181 of 1,614 payments through 55 faults, and passed its checks.
 
 ## Gaps

@@ -112,5 +112,5 @@ fn run_seed(seed: u64, has_restores: bool) -> usize {
 #[test]
 fn parts_keep_their_limits_and_cost_no_forwarder_funds() {
     let count_payments = |(seed, has_restores)| run_seed(seed, has_restores);
-    assert!(combine_cases(0..25, [false, true]).map(count_payments).sum::<usize>() >= 10);
+    assert!(combine_cases(0..100, [false, true]).map(count_payments).sum::<usize>() >= 40);
 }
