@@ -32,7 +32,7 @@ They were measured together.
 | 64 | 46.6 s | 10.5 s | Up to 12%, and 7 to 9% during the failover |
 | 1,024 | Not ready after 80 s | | 9 to 65%, so this run shows nothing about the number |
 
-64 was chosen, because [on a network](global-runs.md) the number also paces the handshakes.
+With 64 and the later changes, two more runs took 45.8 and 47.4 s, and their four failovers 6.3 to 6.5 s. 64 was chosen, because [on a network](global-runs.md) the number also paces the handshakes.
 
 For the log, `RWF_NOWAIT` was the other candidate, and ext4 does not support it for buffered writes. A thread that ends sooner would still exist in each of thousands of runnable processes.
 

@@ -57,3 +57,17 @@ the election, the ticks' wait of 5 s for the missing nodes, and the claim deadli
 
 At 20,000 nodes and 35,000 payments a second, with a scheduled `isolate` of the leader's region, the others collapsed. A new leader served within 5 s, but 81,116 relayed sessions then ended at their response timeout, and each
 subscribed again. 29,079 direct sessions won against a relay that was honest, which is all that the turns allow. A scheduled isolation also sends that replica's links through the launchers, which a real partition does not.
+
+## The turns, with 100,000 synthetic clients
+
+`benchmark ledger` with the options of [docs/relays.md](../docs/relays.md#measurements), three runs each on an idle EPYC without IFMA. Its idle clients did not know the network's size at
+first, which gave the middle row by accident.
+
+| version | all served after, s | p50 of the claims, ms | disconnections | direct sessions at the end |
+| --- | --- | --- | --- | --- |
+| Before the turns | 24.0, 14.2, 14.4 | 18,673, 185, 182 | 150,643, 29,524, 32,129 | 19,359, 332, 158 |
+| Only the 1,000 clients with claims have turns and the longer timeout | 14.1, 14.2, 11.3 | 1,888, 1,656, 6,615 | 78,753, 83,913, 101,930 | 13,290, 15,480, 15,005 |
+| All clients have them | 14.6, 11.0, 11.6 | 187, 151, 157 | 15,623, 8,822, 11,494 | 72, 0, 40 |
+
+The last row ran on another machine than the first two. Why the middle row's storm was worse than two runs of the first is not known: the two builds differ in much else, such as the sessions' cipher.
+The return after the leader's death took 10.0 s before the turns, and was not measured again.
