@@ -1,6 +1,6 @@
 # K346: jams that settle slowly shut out infrequent customers
 
-**Not fixed.** Each option that helps makes peacetime or another jam worse, or a small change of the attack bypasses it.
+**Fixed,** apart from the first seconds and [K351](K351.md). [The fix](#the-fix) came after the options below, each of which made another case worse or was bypassed.
 
 Figures are the victims' retention in percent, and simulated unless marked. Letters name the options of [K346-variants.patch](K346-variants.patch).
 
@@ -72,9 +72,27 @@ We suspect, without a trace, that honest forwarders which carry the jams have th
 
 **A wrong guess.** Cause 3 looked like the whole fault, because A lifts the attack without a first stage from 71 and 75 to 95 and 92. With the first stage, the damage precedes the rise of the mean hold.
 
-## What remains
+## The fix
 
-A rule about which fulfill resets a stall is bypassed by the cheapest payment that qualifies. The backlog is the only measure that we tried which such payments do not affect.
-A next attempt could apply the steeper backlog only where the outgoing peer's own fulfills are slow.
+Prepayments alone left 31, since a jam that settles pays its fee anyway. No price separates the attacker from customers in its first wave, so what matters is that the wave uses up
+the reputation that it was bought with. A slow fulfill now forfeits like a failure, in payments and not in a share of 300 ticks, which is why option E failed at 1 s ticks.
+Means of two or three tuning runs of 15 s, at 1 s ticks:
 
-**Test.** `receiver_that_fulfills_slowly_holds_no_more_than_twice_as_much_as_one_that_fails` is expected to fail: 29 HTLCs against 2. It also fails with the patch.
+| change | plain | other variants |
+| --- | ---: | --- |
+| Prepayments only | 31 | 37 beside prompt payments |
+| A slow fulfill forfeits up to 2 payments, with N and W | 89 | 87 beside prompt payments |
+| Up to 4; without a bound | 92; 93 | Without a bound, an honest slow shop in a mature network would lose hundreds of payments at once |
+| Also, a slow fulfill resets no stall | 93, from 89 | No gain beside prompt payments, and a busy slow shop would stall for ever. Dropped |
+| A grace period relative to the node's harmonic mean hold, in place of 250 ms | The same | Slow purchases train it. Dropped |
+| **Up to 4, and 1 if the hold is usual for that peer** | 90 | 84 after slow purchases, 71 from 100 identities |
+| A fulfill forfeits no allowance | 71 | 54 from 100 identities. Dropped |
+| **A tiny payment does not clear a negative allowance credit** | 92 | 85 from 100 identities |
+| **A slow failure forfeits at least 4 payments** | | Failing jams beside prompt payments: from 40 to 64 |
+
+In a trace, victims failed for the first 3 to 4 s and then hardly at all, so a longer attack leaves them more.
+
+N and W at first weighed every amount under half of the typical one. That cost `peacetime-infrequent` 0.9 points and `30-slots-10x` 3.7. With full weight from 1/32 of it, the losses are 0.1 and 1.5.
+
+**Test.** `receiver_that_fulfills_slowly_holds_no_more_than_twice_as_much_as_one_that_fails`. It used to compare the counts after 20 s, 29 against 2, and to require that the failing receiver
+still held some. That one now ends with none too, so the test compares the peaks after 5 s, and requires that both held some before.
