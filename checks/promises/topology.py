@@ -38,8 +38,6 @@ MAX_IN_FLIGHT_MSAT = 2 * 10**11
 SLOT_COUNT = 483
 FEE_RATE_PPM = 10
 PREPAYMENT_DISCOUNT_DIVISOR = 10
-# Up to the last prepaid hub, a success fee exceeds the later hubs' upfront fees by this fraction of them.
-THEFT_MARGIN_DIVISOR = 16
 TICK_MS = 100
 EXPIRY_DELTA_TICKS = 20
 ROUTE_DELTA_TICKS = EXPIRY_DELTA_TICKS * len(HUBS)
@@ -88,8 +86,6 @@ def compute_hops(route: list[str], amount_msat: int, quotes: Mapping[str, int] |
             prepayment_msat = max(half_msat, quotes[route[index]])
             upfront_fee_msat += prepayment_msat
             success_fee_msat = max(0, success_fee_msat - prepayment_msat - half_msat // PREPAYMENT_DISCOUNT_DIVISOR)
-        if quotes and any(hub in quotes for hub in route[index:-1]):
-            success_fee_msat = max(success_fee_msat, upfront_msat + math.ceil(upfront_msat / THEFT_MARGIN_DIVISOR))
         amount_msat += success_fee_msat
         upfront_msat += upfront_fee_msat
         hops.append(Hop(route[index - 1], route[index], amount_msat, upfront_msat, success_fee_msat, upfront_fee_msat))

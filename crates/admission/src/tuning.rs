@@ -79,6 +79,8 @@ pub(crate) struct Tuning {
     pub usual_unsettled_count: u64,
 
     // Prepayments.
+    /// A channel without a recent jam takes no prepayment for liquidity while other HTLCs hold less than this part of it.
+    pub min_prepaid_liquidity_share: f64,
     /// A forwarder accepts this part of the slot prepayment that it quotes, so that a quote stays valid while the fee drifts.
     pub quote_tolerance: f64,
     /// A pair earns this part of a typical fee as credit for each payment of its reputation.
@@ -185,6 +187,7 @@ pub(crate) const TUNING: Tuning = Tuning {
     backlog_step_count: 8.0,
     usual_unsettled_count: 8,
 
+    min_prepaid_liquidity_share: 0.25,
     quote_tolerance: 0.75,
     prepayment_credit_share: 0.03,
     max_prepayment_credit: 32.0,

@@ -24,8 +24,6 @@ const LOSS_RISK: f32 = 0.02;
 /// The part of a prepayment beyond the success fee is a fee that the forwarder has not advertised. A route's cost counts it
 /// this many times, so that quoting it attracts fewer payments than advertising it.
 const UNADVERTISED_FEE_WEIGHT: f32 = 4.0;
-/// A forwarder's success fee exceeds the upfront fees that it passes on by this fraction of them, for failures further on.
-const THEFT_MARGIN_DIVISOR: u64 = 16;
 
 #[derive(Clone, Copy)]
 struct StoredQuote {
@@ -140,9 +138,6 @@ impl Router {
     }
 
     /// Returns `route` with the prepayments that its forwarders have recently quoted, or `None` if there are none.
-    ///
-    /// A forwarder that refuses an HTLC keeps the upfront fees of all later hops. So each forwarder up to the last prepaid one
-    /// gets a success fee above those.
     pub fn add_prepayments(&self, now: Timestamp, route: &[RouteHop]) -> Option<(Vec<RouteHop>, Prepayments)> {
         let table = &self.knowledge.quotes;
         if table.quotes.is_empty() {
@@ -164,8 +159,7 @@ impl Router {
                 None if prepayments.is_empty() => continue,
                 None => Msat::ZERO,
             };
-            let min_fee = htlc.upfront_fee.saturating_add(Msat(htlc.upfront_fee.0.div_ceil(THEFT_MARGIN_DIVISOR)));
-            let success_fee = policy.deduct_prepayment(htlc.amount, prepayment).max(min_fee);
+            let success_fee = policy.deduct_prepayment(htlc.amount, prepayment);
             let upfront_fee = policy.compute_upfront_fee(htlc.amount, htlc.expiry_ticks.min(MAX_EXPIRY_TICKS));
             let min_amount = incoming.policy.min_htlc_msat.min(incoming.htlc.amount);
             incoming.htlc = HtlcTerms {

@@ -91,8 +91,6 @@ pub(crate) fn check_prepayment(
     let (score, rank) = (context.reputation.get_score(pair.1), grant.headroom.decode_rank());
     let channel = describe_channel(context, request, &score, decay);
     let [needs_slot, needs_liquidity] = channel.find_contested_resources();
-    let needs_slot = needs_slot
-        && (channel.trust < 1.0 || channel.exposure.sum_usage().htlc_count >= context.config.min_prepaid_slot_count);
     if !needs_slot && !needs_liquidity {
         return Ok(None);
     }

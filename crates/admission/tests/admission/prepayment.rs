@@ -2,7 +2,7 @@
 
 use sablewire_admission::*;
 
-use crate::support::{Line, TARGET, build_link, build_request};
+use crate::support::{LIMIT_MSAT, Line, TARGET, build_link, build_request};
 
 const CUSTOMER: u64 = 1;
 const NEWCOMER: u64 = 9;
@@ -118,6 +118,18 @@ fn long_htlcs_beyond_half_of_the_slots_need_a_sender_with_history() {
     let swap = Request { is_endorsed: false, ..build_long_forward(CUSTOMER) };
     let swap_count = std::iter::from_fn(|| add_htlc(&mut node, &swap, PAID).ok()).count();
     assert!((20..=49).contains(&swap_count), "{swap_count} swaps");
+}
+
+#[test]
+fn large_payment_prepays_only_beside_other_large_holds() {
+    for (held_percent, is_quoted) in [(20, false), (30, true)] {
+        let mut line = Line::new(PolicyKind::Headroom);
+        line.settle_payments_with_amount(&[CUSTOMER, TARGET], 100, LIMIT_MSAT / 100);
+        let build_large = |percent: u64| Request { amount_msat: LIMIT_MSAT / 100 * percent, ..build_request() };
+        add_htlc(&mut line.0[0], &build_large(held_percent), UNPAID).unwrap();
+        let result = add_htlc(&mut line.0[0], &build_large(45), PrepaymentTerms { required_msat: 100_000, ..UNPAID });
+        assert_eq!(result.map(|grant| grant.bucket).ok(), (!is_quoted).then_some(Bucket::Protected), "{held_percent}%");
+    }
 }
 
 #[test]

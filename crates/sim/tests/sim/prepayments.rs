@@ -100,15 +100,14 @@ fn given_route_is_repeated_with_the_prepayment_which_later_payments_remember() {
 }
 
 #[test]
-fn forwarder_before_a_prepaid_one_earns_more_by_forwarding_than_by_refusing() {
+fn forwarder_before_a_prepaid_one_gets_only_its_advertised_fee() {
     let mut world = start_congested_network(false, |_| {});
     let mut policy = world.find_switch(UPSTREAM).unwrap().find_channel(BC).unwrap().policy;
     (policy.base_fee_msat, policy.fee_rate_ppm) = (Msat(0), 0);
     world.execute_command(UPSTREAM, |switch| switch.set_channel_policy(BC, policy).unwrap());
     world.run_for(10_000);
     assert_eq!(pay_on_path(&mut world).status, PaymentStatus::Settled);
-    let fee = get_totals(&world, UPSTREAM).success_fee_earned_msat;
-    assert!((PREPAYMENT + UPFRONT_FEE..SUCCESS_FEE).contains(&fee), "the success fee is {fee} msat");
+    assert_eq!(get_totals(&world, UPSTREAM).success_fee_earned_msat, Msat::ZERO);
 }
 
 #[test]
