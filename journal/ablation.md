@@ -18,7 +18,7 @@ Fourteen rules failed no test. Two are deleted:
 | `reserve_load_factor` | With honest holds of 1.5 s, `infrequent-one-pair-1x` falls from 94 to 58 | Kept |
 | `allowance_per_amount` | Newcomers lose 36 points in `medium-cap-1x` | Kept |
 | `congestion_share`, `routine_collateral`, `nominal_allowance`, `max_quick_forfeit` | The table. Without the last, `infrequent-renewed-resets-1x` falls from 64 to 40 | Kept |
-| `tiny_weight` | Without it the 950 ms jam from 100 identities leaves 71, not 85 | Kept |
+| `tiny_weight` | Without its effect on allowance credit, the 950 ms jam from 100 identities leaves 71, not 85 | Kept |
 | `min_promptness` | It also bounds what a slow fulfill forfeits, which these cases did not test | Kept |
 | `outgoing_channel_weight`, `offline`, `passed_stall`, `usual_unsettled_count` | None. The 19 cases have no outage, no withheld settle, and one incoming peer for most receivers | Kept, untested |
 

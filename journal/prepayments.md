@@ -32,6 +32,20 @@ A faker that also quotes the highest minimum earned 98.2% on average, but gains 
 
 Route cost counts little of an ordinary prepayment on purpose. If quotes drove senders away, holding the general bucket would take the target's revenue for 1%.
 
+## Theft
+
+A forwarder that refuses keeps the later hops' prepayments. The prototype therefore raised each earlier forwarder's success fee above them. That was built first, and removed.
+
+| design, each on its own five seeds | honest fees under attack, 25 ms / 1 s | runs over 5% | who gains by cheating |
+| --- | --- | --- | --- |
+| With the raise | +1.8 / +4.4%, and +46 / +54% with uneven fees | 133 of 875 | A chain of free forwarders before a quoting one. A model tester doubled its income on every payment |
+| **Without** | +0.3 / +0.8% | 20 of 875 | A cheap forwarder that refuses, until the sender avoids it |
+
+The raise is a certain loss as large as the theft that it prevents. The tuning runs hid it, because credit covered their few senders and no case among them had uneven fees. The other sections' figures still include it.
+
+The first five seeds, 5101 to 5105, also showed that one large payment in peacetime was quoted, for 7% higher fees. Other HTLCs must now hold a quarter of the liquidity.
+Both changes came after those seeds, so the results are of five new ones.
+
 ## Long HTLCs
 
 A given route has no claim deadline, so at 1 s ticks every such payment is long. The prototype had short expiries and missed that. A prepaid attempt therefore takes a deadline.
@@ -70,4 +84,6 @@ Attackers' nodes in a scenario run without `headroom`, and so keep paying.
 - [K352](K352.md): a prepayment is lost when a later hop quotes or refuses. That is the whole excess of honest fees. Waiving it at high prices would let an endorsed liquidity jam go on for 1%.
 - The cheapest jam is the first: 403 long HTLCs in the risen general bucket, and about 45 short ones. Denying long HTLCs that rise would make honest bursts on given routes prepay.
 - An endorsed attacker behind honest neighbours can overdraw their pairs with one wave. Their customers then meet quotes until 3% of their fees have repaid that. Not measured.
+- Withheld settles hold no slot, so they get no quote. They still shut out newcomers, and some infrequent customers, for 1%. Counting overdue settles as load would price them, if honest batching can be told apart.
+- At 1 s ticks a funded sink takes victims to about half in some runs. The one that we repeated does so without prepayments too. Undiagnosed.
 - A sender forgets its quotes at a restart. A payment on a given route then ends at a pending quote.
