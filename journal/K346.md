@@ -90,6 +90,9 @@ Means of two or three tuning runs of 15 s, at 1 s ticks:
 | **A tiny payment does not clear a negative allowance credit** | 92 | 85 from 100 identities |
 | **A slow failure forfeits at least 4 payments** | | Failing jams beside prompt payments: from 40 to 64 |
 
+On real processes, with hub-heavy 5104, victims kept 85.0%. A second run, two small fee rules later, had a load average of over 800 from other work. Its ticks fell to 32 a second, and victims
+kept 50.3%: 165 failed with `channel_congested` and 88 with `node_overloaded`. It was not repeated on an idle machine.
+
 In a trace, victims failed for the first 3 to 4 s and then hardly at all, so a longer attack leaves them more.
 
 N and W at first weighed every amount under half of the typical one. That cost `peacetime-infrequent` 0.9 points and `30-slots-10x` 3.7. With full weight from 1/32 of it, the losses are 0.1 and 1.5.
