@@ -46,6 +46,8 @@ Both traces show limits that `c55bb2d` documents, and use no claim deadline, par
 | 8200070181 | A watchtower's proof made the ledger clamp a payout, and the closer refunded too little. It passes since [the refund counts that](splice-tests.md) |
 | 8300000153 | The checker applied its exception for a stale close to the channel that the onion named, not to the substitute |
 | 8300075911 | Open. After a hidden rollback of the disk, a process is killed before its first write. The witness then vouches for the stored process, and the feed of results reuses an index |
+| 8300113529 | The checker did not explain an automatic withdrawal. It passes since the splices' checks were corrected |
+| 8300136674 | The new rule at first dropped a proof on which a rolled-back peer's own proof depended, and then refused every session. It now keeps such a proof |
 | 16, with the new rule | A cheater's own switch, stale by its forgeries, dropped a proof. One restored payee held a dropped proof. The checker now allows both |
 
 ## What held

@@ -100,3 +100,25 @@ fn refused_part_is_not_paid_by_the_registration_of_its_replacement() {
         assert_forwarder_gains(world, &invoice);
     }
 }
+
+/// A's backup has an unacknowledged settle and add, and B's proof that spends the settle. B has lost all three.
+#[test]
+fn updates_that_the_peer_has_spent_are_not_dropped() {
+    let mut scenario = build_scenario(&[[A, B], [A, B]]);
+    scenario.topology.channels.iter_mut().for_each(|channel| channel.first_balance_msat = Some(channel.capacity_msat));
+    let mut world = start_scenario(&scenario, |config| config.is_checked = false);
+    world.set_interceptor(|_, envelope| !matches!(envelope.payload, Payload::Peer(PeerMessage::Ack { .. })));
+    send_held_payment(&mut world, &[A, B], 100);
+    world.back_up_disk(B);
+    world.run_for(300);
+    send_held_payment(&mut world, &[B, A], 30_000);
+    send_held_payment(&mut world, &[A, B], 30_000);
+    let channel = get_channel(&world, A, AB);
+    assert_eq!((channel.unacknowledged_updates().len(), channel.incoming.proof.htlcs.len()), (2, 1));
+    world.back_up_disk(A);
+    world.set_interceptor(|_, _| true);
+    [A, B].into_iter().for_each(|node| restore_disk(&mut world, node, Restore::Backup, 0));
+    wait_until(&mut world, |world| {
+        world.find_switch(A).and_then(|switch| switch.find_channel(AB)).is_some_and(|view| view.is_active)
+    });
+}

@@ -64,10 +64,15 @@ pub(crate) fn plan_rebuild(
     let is_agreed = message.has_agreed_to_close && outgoing.proof.htlcs.is_empty();
     let received_proof = if has_gap { &incoming.proof } else { &current.incoming.proof };
     let reserved = message.splices.reservation.compute_amount(current.splices.withdrawn[side.index()]);
+    // A peer that has lost data too can have received the updates, and spent or withdrawn what they transfer.
+    let can_drop_updates = || {
+        outgoing.sequence() >= current.splices.sequences[side.index()]
+            && current.is_funded(&outgoing.proof, received_proof)
+    };
     let has_abandoned_updates = recovery.is_channel_stale(scid)
         && (is_agreed
             || current.has_unfunded_update(&outgoing.proof, received_proof, reserved)
-            || may_have_replaced_add(link, recovery, &outgoing.proof, has_parallel_channel))
+            || (may_have_replaced_add(link, recovery, &outgoing.proof, has_parallel_channel) && can_drop_updates()))
         && (current.acknowledged_sequence()..current.outgoing.sequence()).contains(&outgoing.sequence());
     // The peer adopts a stored proof that conflicts with an unacknowledged one. It cannot withdraw an acknowledged one.
     let must_be_successor = has_gap
