@@ -11,7 +11,7 @@ Only the last option was built.
 | Merge the peer's proof into the closer's evidence | The same proof defeats that, since evidence is merged by sequence |
 | **The node signs the peer's proof and release, which stand in for its evidence while it counts as absent** | An honest closer has those or newer ones, so its payout never changes. No stored field is added, and the node's recovery is unchanged |
 
-A signed response can only help its node, so the read-only token may fetch it. A replacement costs the node a fee, and so must gain more than that.
+A signed response can only help its node, so the read-only token may fetch it. A replacement costs the node a fee, and so must raise its payout by more than that.
 
 The tower pulls. A push with each payment would leave no gap, but would put the tower on the payment path, which is what a standby is for. The price is the payments of the last interval.
 
