@@ -48,7 +48,8 @@ Both traces show limits that `c55bb2d` documents, and use no claim deadline, par
 | 8300075911 | Open. After a hidden rollback of the disk, a process is killed before its first write. The witness then vouches for the stored process, and the feed of results reuses an index |
 | 8300113529 | The checker did not explain an automatic withdrawal. It passes since the splices' checks were corrected |
 | 8300136674 | The new rule at first dropped a proof on which a rolled-back peer's own proof depended, and then refused every session. It now keeps such a proof |
-| 16, with the new rule | A cheater's own switch, stale by its forgeries, dropped a proof. One restored payee held a dropped proof. The checker now allows both |
+| 8400022449 | Open, and a cost of the new rule. Both ends of a channel resume from memory snapshots. The payer drops a proof that its payee had received and lost, and signs that sequence again, where a retransmission had restored it. That is the limit for two lost disks (K32), which the generator does not expect there. A stale peer could say so in its `Reestablish`, and keep the retransmission |
+| 17, with the new rule | A cheater's own switch, stale by its forgeries, dropped a proof. One restored payee held a dropped proof. The checker now allows both |
 
 ## What held
 

@@ -54,7 +54,8 @@ impl Checker {
         let is_overdrawn = self.nodes[node as usize].overdrawn_scids.contains(&channel.scid)
             && header.sequence >= direction.received_sequence;
         // A forgery can make it stale, so that it drops the adds that its peer does not show.
-        let is_stale_cheater = !self.is_honest(node) && self.nodes[node as usize].stale_start_ms.is_some();
+        let is_stale_cheater =
+            !self.is_honest(node) && (self.nodes[node as usize].stale_start_ms.is_some() || switch.get_info().is_stale);
         ensure!(
             has_lost_data || is_forged || is_overdrawn || is_stale_cheater || header.sequence >= sequence,
             "durability",
