@@ -172,6 +172,49 @@ fn receiver_that_fails_slowly_gets_one_prepayment_in_ten_seconds() {
     assert_eq!([(); 3].map(|()| pay_on_path(&mut world).status), [PaymentStatus::Settled; 3]);
 }
 
+/// A pays D in two parts, and B is congested. D refuses every part with `parts_timeout`.
+#[test]
+fn parts_that_time_out_are_prepaid_three_times() {
+    let mut world = start_network(&[[A, B], [B, D], [A, C], [C, D], [E, B]], |config| {
+        let admission = &mut config.switch.admission;
+        (admission.policy, admission.general_slot_percent, admission.burst_percent) = (PolicyKind::Headroom, 1, 1);
+        admission.min_prepaid_slot_count = 0;
+    });
+    for _ in 0..GENERAL_SLOT_COUNT {
+        let invoice = create_invoice(&mut world, D, build_request(HoldAction::Wait, 0));
+        pay_invoice(&mut world, &[E, B, D], &invoice, Some(Tick(2000)));
+    }
+    world.run_for(100);
+    let (keyring, mut packets) = (world.get_keyring(D), [(); 3].map(|()| Vec::new()));
+    let prepaid_count = std::rc::Rc::new(std::cell::Cell::new(0));
+    let counter = prepaid_count.clone();
+    world.set_interceptor(move |_, envelope| {
+        match (envelope.source, envelope.target, &mut envelope.payload) {
+            (A, B, Payload::Peer(PeerMessage::Update(update))) => {
+                let prepaid_adds = update.delta.adds.iter().filter(|add| add.upfront_fee > Msat(10_000));
+                counter.set(counter.get() + prepaid_adds.count());
+            }
+            (payer, D, Payload::Peer(PeerMessage::Update(update))) => {
+                for (add, routing) in update.delta.adds.iter().zip(&mut update.routing) {
+                    let secret = routing.onion.peel(&keyring, &add.htlc.lock.hash).unwrap().secret;
+                    packets[payer as usize].push(FailurePacket::new(&secret, FailureCode::PartsTimeout));
+                    std::sync::Arc::make_mut(&mut routing.onion.0).fill(0);
+                }
+            }
+            (D, payer, Payload::Peer(PeerMessage::Release { failures, .. })) => {
+                failures.iter_mut().for_each(|(_, packet)| *packet = packets[payer as usize].remove(0));
+            }
+            _ => {}
+        }
+        true
+    });
+    let request = InvoiceRequest { amount_msat: Msat(DEPOSIT.0 / 10 * 12), ..Default::default() };
+    let invoice = create_invoice(&mut world, D, request);
+    pay_with_retries(&mut world, A, &invoice).unwrap();
+    wait_for_status(&mut world, A, invoice.payment_hash, PaymentStatus::Failed);
+    assert_eq!(prepaid_count.get(), 3);
+}
+
 #[test]
 fn prompt_rejections_do_not_stop_prepayments_to_a_receiver() {
     let mut world = start_congested_network(false, |_| {});

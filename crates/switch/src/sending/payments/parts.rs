@@ -227,6 +227,9 @@ impl OutboundPayments {
         let failure = packet.clone().map_or(Failure::new(0, expiry_code), |packet| packet.decrypt(&attempt.secrets));
         if failure.code == Some(FailureCode::PartsTimeout) && failure.hop_index + 1 == attempt.hops.len() {
             set.payment_id = None;
+            if !attempt.prepayments.is_empty() && set.parts.iter().all(|part| part.attempt.prepayments.is_empty()) {
+                active.quote_history.lost_attempt_count += 1;
+            }
             if active.last_failure.is_none() {
                 active.last_failure = Some(FailureCode::PartsTimeout.as_str().into());
                 active.record_failed_hop(context.node_id, &attempt, failure, false);

@@ -36,7 +36,7 @@ pub(crate) struct QuoteHistory {
     quoted_scids: Vec<Scid>,
     /// The repeated attempts that those quotes allow on a given route.
     pub(super) repeat_count: u32,
-    lost_attempt_count: u32,
+    pub(super) lost_attempt_count: u32,
     /// The receiver may be a sink, which holds payments in order to jam at their senders' cost.
     pub(super) is_receiver_suspect: bool,
 }
