@@ -1,9 +1,9 @@
 //! Bursts and overloads. Computation takes no virtual time, so a slow link or a given `Load` stands for a busy node.
 
-use sablewire_api::{InvoiceRequest, PaymentOptions, PaymentStatus, PaymentView};
-use sablewire_proto::Msat;
-use sablewire_scenario::NodeIndex;
-use sablewire_sim::World;
+use sablewire_api::{HoldAction, InvoiceRequest, PaymentOptions, PaymentStatus, PaymentView};
+use sablewire_proto::{Msat, wire::PeerMessage};
+use sablewire_scenario::{FaultAction, NodeIndex};
+use sablewire_sim::{Payload, World};
 use sablewire_switch::Load;
 
 use crate::{payment_flow::*, support::*};
@@ -37,6 +37,18 @@ fn send_payment(world: &mut World, [sender, receiver]: [NodeIndex; 2], options: 
     result.expect("the sender runs").ok().map(|view| view.index)
 }
 
+/// Makes the nodes that `is_cheater` selects report a long queue.
+fn report_false_queues(world: &mut World, is_cheater: fn(NodeIndex) -> bool) {
+    world.set_interceptor(move |_, envelope| {
+        if let Payload::Peer(PeerMessage::Fulfill { timing: Some(timing), .. }) = &mut envelope.payload
+            && is_cheater(envelope.source)
+        {
+            timing.queue.delay_ms = 5000;
+        }
+        true
+    });
+}
+
 fn list_results(world: &World) -> impl Iterator<Item = &PaymentView> {
     world.resolved_payments.iter().map(|(_, _, view)| view)
 }
@@ -55,6 +67,95 @@ fn burst_or_slight_overload_fails_no_payment() {
         assert!(list_results(&world).map(measure_latency_ms).max() > Some(2000), "rate {rate} is no overload");
         assert!(list_results(&world).all(|view| view.attempt_count == 1));
     }
+}
+
+#[test]
+fn burst_that_takes_longer_than_the_wait_limit_settles() {
+    let mut world = start_bottleneck_network();
+    let payment_count = 20 * CAPACITY as usize;
+    (0..payment_count).for_each(|_| start_payment(&mut world, [A, C]));
+    assert_all_settle(&mut world, payment_count);
+    assert!(list_results(&world).map(measure_latency_ms).max() > Some(15_000));
+    assert_promises(&mut world);
+}
+
+#[test]
+fn burst_beyond_the_slots_of_its_only_route_settles() {
+    let mut world = start_default_network(&[[A, B], [B, C]]);
+    replace_link(&mut world, [B, C], 40, None);
+    (0..2000).for_each(|_| start_payment(&mut world, [A, C]));
+    assert_all_settle(&mut world, 2000);
+    assert_promises(&mut world);
+}
+
+#[test]
+fn burst_that_fills_the_queue_loses_no_accepted_payment() {
+    let mut world = start_bottleneck_network();
+    let mut payment_count = offer_load(&mut world, 2 * CAPACITY, 400);
+    payment_count += offer_load(&mut world, 20 * CAPACITY, 1000);
+    assert!(payment_count < 20 * CAPACITY as usize, "no request was refused");
+    assert_all_settle(&mut world, payment_count);
+}
+
+#[test]
+fn queued_payments_outlast_a_pause_of_their_only_first_hop() {
+    let mut world = start_default_network(&[[A, B], [B, C]]);
+    world.inject_fault(B, FaultAction::Pause, 8000);
+    (0..300).for_each(|_| start_payment(&mut world, [A, C]));
+    assert_all_settle(&mut world, 300);
+    assert_promises(&mut world);
+}
+
+/// C fills the queue of the slow receivers, by holding its payments and reporting a long queue.
+#[test]
+fn false_reports_do_not_delay_a_receiver_that_was_slow_earlier() {
+    let mut world = start_default_network(&[[A, B], [B, C], [A, D], [D, E]]);
+    start_payment(&mut world, [A, E]);
+    world.run_for(1000);
+    world.inject_fault(D, FaultAction::Pause, 500);
+    start_payment(&mut world, [A, E]);
+    assert_all_settle(&mut world, 2);
+    report_false_queues(&mut world, |node| node == C);
+    let mut accepted_hashes = Vec::new();
+    for step in 0..400 {
+        let invoice = create_invoice(&mut world, C, build_request(HoldAction::Wait, 0));
+        accepted_hashes.extend(pay_with_retries(&mut world, A, &invoice).map(|view| view.payment_hash));
+        for payment_hash in accepted_hashes.iter().filter(|_| step % 50 == 0) {
+            world.execute_command(C, |switch| _ = switch.settle_invoice(payment_hash, None));
+        }
+        world.run_for(50);
+    }
+    assert!(count_results(&world, PaymentStatus::Failed) > 0 || accepted_hashes.len() < 400, "C causes no overflow");
+    let index = send_payment(&mut world, [A, E], PaymentOptions::default()).expect("the request is accepted");
+    world.run_for(20);
+    assert!(list_results(&world).any(|view| view.index == index && view.status == PaymentStatus::Settled));
+}
+
+/// A pays its peer C, and equally often one of 64 receivers behind B and D, which settle their payments every 2.8 s.
+#[test]
+#[should_panic(expected = "K360:")]
+fn false_reports_of_many_receivers_fail_no_payment_to_another() {
+    let count_failures = |is_cheater| {
+        let receivers = E..E + 64;
+        let last_hops = receivers.clone().map(|receiver| [[B, D][receiver as usize % 2], receiver]);
+        let mut world =
+            start_default_network(&[[A, B], [A, C], [A, D]].into_iter().chain(last_hops).collect::<Vec<_>>());
+        report_false_queues(&mut world, is_cheater);
+        let mut held_payments = Vec::new();
+        for (step, receiver) in receivers.cycle().take(200).enumerate() {
+            offer_payment(&mut world, [A, C]);
+            let invoice = create_invoice(&mut world, receiver, build_request(HoldAction::Wait, 0));
+            held_payments.extend(pay_with_retries(&mut world, A, &invoice).map(|view| (receiver, view.payment_hash)));
+            for (receiver, payment_hash) in held_payments.iter().filter(|_| step % 14 == 0) {
+                world.execute_command(*receiver, |switch| _ = switch.settle_invoice(payment_hash, None));
+            }
+            world.run_for(200);
+        }
+        let peer = Some(world.plan.node_ids[C as usize]);
+        list_results(&world).filter(|view| view.receiver == peer && view.status == PaymentStatus::Failed).count()
+    };
+    assert_eq!(count_failures(|_| false), 0);
+    assert_eq!(count_failures(|node| node >= E), 0, "K360: payments to C have failed");
 }
 
 #[test]
@@ -106,7 +207,7 @@ fn waiting_payments_outlast_a_restart_of_their_sender() {
     let payment_count = offer_load(&mut world, 4 * CAPACITY, 1000);
     // The last requests become durable.
     world.run_for(600);
-    world.inject_fault(A, sablewire_scenario::FaultAction::Kill, 500);
+    world.inject_fault(A, FaultAction::Kill, 500);
     assert_all_settle(&mut world, payment_count);
     assert_promises(&mut world);
 }

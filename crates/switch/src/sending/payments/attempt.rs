@@ -108,11 +108,11 @@ impl ActivePayment {
         };
         let mut route = find_route(false);
         if can_delay {
-            if route.is_err() && links.iter().any(|link| link.find_connect_deadline(now).is_some()) {
+            if route.is_err() && links.iter().any(|link| self.find_link_deadline(now, link).is_some()) {
                 route = find_route(true);
             }
             let first_link = route.as_ref().ok().and_then(|route| links.find(route.hops[0].scid));
-            if let Some(deadline) = first_link.and_then(|link| link.find_connect_deadline(now)) {
+            if let Some(deadline) = first_link.and_then(|link| self.find_link_deadline(now, link)) {
                 return Err(Step::Delay { delay_ms: deadline.ms_since(now) });
             }
             if route.is_err()

@@ -226,9 +226,11 @@ impl OutboundPayments {
             return None;
         }
         let can_delay = self.can_delay_payment(context.now(), index);
+        let is_in_burst = self.window.count_recent_payments() >= overload::MIN_BURST_COUNT;
         let is_suspect = self.prepaid_receivers.is_suspect(context, &self.get_active(index)?.invoice.receiver);
         let active = self.get_active_mut(index).filter(|active| !active.has_attempt())?;
         active.quote_history.is_receiver_suspect = is_suspect;
+        active.is_in_burst |= is_in_burst;
         context.waits.cancel(Task::Payment { index });
         let has_used_attempts = active.has_used_attempts(attempt_count);
         // The lost period may have reported a restored payment as failed.
@@ -248,7 +250,8 @@ impl OutboundPayments {
                 can_delay,
             ) {
                 Err(step @ Step::FailAtLimit(..)) => {
-                    Err(active.retry_failed_routes(context, attempt_count).unwrap_or(step))
+                    let retry = active.retry_failed_routes(context, attempt_count);
+                    Err(retry.or_else(|| self.wait_for_slot(context, index)).unwrap_or(step))
                 }
                 result => result,
             }

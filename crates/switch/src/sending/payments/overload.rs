@@ -6,22 +6,43 @@ use sablewire_proto::{invoice::Invoice, onion::FailureCode, wire::RouteQueue};
 
 use super::{
     OutboundPayments,
-    attempt::Step,
-    record::is_endorsed,
+    attempt::{Step, UNAVAILABLE_RETRY_DELAY_MS},
+    record::{ActivePayment, is_endorsed},
     send_window::{RouteSample, WindowDecision, WindowRequest},
 };
-use crate::{recovery::LostPeriod, runtime::Context};
+use crate::{
+    channel::Link,
+    recovery::LostPeriod,
+    runtime::{Context, NodeTime},
+};
 
-/// The longest that a payment without `timeout_seconds` waits for its window.
+/// The longest that a payment without `timeout_seconds` waits for its window, unless the queue is getting shorter.
 const MAX_WAIT_MS: u64 = 10_000;
 /// The mean wait before the second attempt after a refusal. It doubles with each further one.
 const BASE_BACKOFF_MS: u64 = 200;
 const MAX_DOUBLING_COUNT: u32 = 4;
+/// So many recent payments in flight can fill a channel's slots by themselves.
+pub(super) const MIN_BURST_COUNT: usize = 128;
+/// An older payment waits for a slot only once the requests have slowed down. Otherwise all would wait in an overload.
+const BURST_DURATION_MS: u64 = 2000;
+/// Each refusal by a forwarder costs an upfront fee.
+const MAX_BURST_ATTEMPT_COUNT: u32 = 4;
 
 /// Returns the wait before the retry of a payment whose `attempt_count` attempts have been refused.
 pub(super) fn choose_overload_backoff(context: &mut Context, attempt_count: u32) -> Step {
     let mean_ms = BASE_BACKOFF_MS << attempt_count.saturating_sub(1).min(MAX_DOUBLING_COUNT);
     Step::RetryLater { delay_ms: context.rng.random_range(mean_ms / 2..=mean_ms * 3 / 2) }
+}
+
+impl ActivePayment {
+    /// Returns until when the payment waits for `link`, if that is unusable and starts its only route. A payment that this
+    /// node has queued also waits for a peer that does not answer, since the earlier adds may be what delays the answer.
+    pub(super) fn find_link_deadline(&self, now: NodeTime, link: &Link) -> Option<NodeTime> {
+        let may_wait = (self.has_awaited_window || self.has_awaited_backlog)
+            && now.ms_since(self.deadline_terms.requested_at) < MAX_WAIT_MS;
+        let awaits_answer = may_wait && link.is_in_service() && link.is_active() && !link.is_usable(now);
+        link.find_connect_deadline(now).or(awaits_answer.then(|| now.add_ms(UNAVAILABLE_RETRY_DELAY_MS)))
+    }
 }
 
 impl OutboundPayments {
@@ -59,8 +80,12 @@ impl OutboundPayments {
             true => WindowDecision::Wait,
             false => self.window.admit_payment(now, &mut context.waits, index, request),
         };
-        if decision == WindowDecision::Fail {
-            self.fail_payment(context, lost_period, index, FailureCode::NodeOverloaded);
+        match decision {
+            WindowDecision::Start => {}
+            WindowDecision::Wait => {
+                self.get_active_mut(index).expect("the payment is active").has_awaited_window = true
+            }
+            WindowDecision::Fail => self.fail_payment(context, lost_period, index, FailureCode::NodeOverloaded),
         }
         decision == WindowDecision::Start
     }
@@ -83,6 +108,22 @@ impl OutboundPayments {
         let (_, payee) = attempt.hops[hop_index];
         let sample = RouteSample { delay_ms: queue.delay_ms, hop: [payer, payee], is_retry: record.attempt_count > 1 };
         self.window.record_settle(context.now(), index, active.invoice.receiver, sample);
+    }
+
+    /// Returns the wait of the payment `index`, which has no route left, if this node's own burst may have filled its last one.
+    pub(super) fn wait_for_slot(&mut self, context: &mut Context, index: u64) -> Option<Step> {
+        let (now, record) = (context.now(), self.history.get(index)?);
+        let active = record.active()?;
+        let age_ms = now.ms_since(active.deadline_terms.requested_at);
+        let may_wait = active.is_in_burst
+            && active.is_windowed()
+            && !self.window.is_overload_widespread()
+            && active.last_failure.as_deref() == Some(FailureCode::ChannelCongested.as_str())
+            && record.attempt_count < MAX_BURST_ATTEMPT_COUNT
+            && self.can_delay_payment(now, index)
+            && (age_ms < BURST_DURATION_MS || self.window.is_draining(now));
+        self.get_active_mut(index).filter(|_| may_wait)?.excluded_channels.pop()?;
+        Some(choose_overload_backoff(context, 1 + (age_ms / BURST_DURATION_MS).min(2) as u32))
     }
 
     /// Replaces `step`, which follows a refusal of the payment `index` with `node_overloaded`.

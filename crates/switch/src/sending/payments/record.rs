@@ -108,6 +108,11 @@ pub(crate) struct ActivePayment {
     #[borsh(skip)]
     pub has_awaited_backlog: bool,
     #[borsh(skip)]
+    pub has_awaited_window: bool,
+    /// It has planned a route beside many other payments.
+    #[borsh(skip)]
+    pub is_in_burst: bool,
+    #[borsh(skip)]
     pub quote_history: QuoteHistory,
     #[borsh(skip)]
     pub restart_waits: RestartWaits,
@@ -210,6 +215,8 @@ impl ActivePayment {
             refused_pairs: Vec::new(),
             slow_nodes: Vec::new(),
             has_awaited_backlog: false,
+            has_awaited_window: false,
+            is_in_burst: false,
             has_expired_attempt: false,
             deadline_terms: DeadlineTerms {
                 requested_at,

@@ -51,7 +51,7 @@ pub(super) struct RoutePlanner<'a> {
     pub links: &'a LinkTable,
     pub payment: &'a ActivePayment,
     pub attempt_secret: AttemptSecret,
-    /// Treats the channels that are about to get a session as usable.
+    /// Treats the channels that the payment would wait for as usable.
     pub includes_connecting_links: bool,
 }
 
@@ -94,7 +94,8 @@ impl<'a> RoutePlanner<'a> {
                     .find(scid)
                     .filter(|link| {
                         link.is_usable(context.now())
-                            || (self.includes_connecting_links && link.find_connect_deadline(context.now()).is_some())
+                            || (self.includes_connecting_links
+                                && payment.find_link_deadline(context.now(), link).is_some())
                     })
                     .map(|link| link.compute_balance_after_removals())
             },

@@ -12,6 +12,10 @@ const PEAK_PERIOD_MS: f32 = 5000.0;
 const INITIAL_START_COUNT: f32 = 32.0;
 /// Each payment that settles lets this many start. Queues grow for up to a second before the slow payments return.
 const STARTS_PER_SETTLE: f32 = 2.0;
+/// The least number of settles for each request in a queue that drains. The usual load after an overload gives fewer.
+const DRAINING_RATIO: f32 = 4.0;
+/// A lower `settle_count` means that no payment has settled for some seconds.
+const MIN_DRAINING_SETTLE_COUNT: f32 = 0.01;
 /// The weight of one payment in the averages.
 const SAMPLE_WEIGHT: f32 = 0.125;
 /// The share of slow payments at which a congestion starts, and that below which it can end.
@@ -79,6 +83,11 @@ impl SendRate {
 
     pub fn is_congested(&self) -> bool {
         self.is_congested
+    }
+
+    /// Returns whether payments settle much faster than they are requested, as after a burst.
+    pub fn is_draining(&self) -> bool {
+        self.settle_count > (DRAINING_RATIO * self.request_count).max(MIN_DRAINING_SETTLE_COUNT)
     }
 
     pub fn get_peak_starts_per_ms(&self) -> f32 {

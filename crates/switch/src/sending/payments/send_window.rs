@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use sablewire_proto::NodeId;
 
 use super::send_rate::{SLOW_DELAY_MS, SendRate, UsualDelay};
@@ -14,6 +14,8 @@ use crate::runtime::{Deadline, NodeTime, Task, WaitQueue};
 
 /// A receiver is no longer slow after a payment with at most this queueing delay.
 const PROMPT_DELAY_MS: u16 = SLOW_DELAY_MS / 3;
+/// Nor is it after this long without a slow payment. The payment that would be prompt may never start in their lane.
+const SLOW_RECEIVER_DURATION_MS: u64 = 5000;
 const MAX_SLOW_RECEIVER_COUNT: usize = 16_384;
 /// An older payment is held or stalled, and uses no capacity.
 const MAX_COUNTED_AGE_MS: u64 = 3000;
@@ -24,9 +26,13 @@ const QUEUE_CAPACITY: (f32, f32) = (5000.0, 256.0);
 /// The same while it overflows.
 const OVERFLOW_CAPACITY: (f32, f32) = (500.0, 16.0);
 /// The longest wait in a lane that overflows. A longer backlog would keep the network congested after an overload.
+/// It applies once the lane has refused requests for this long, since a shorter overflow is a burst.
 const OVERFLOW_WAIT_MS: u64 = 1500;
 /// A lane overflows for this long after it has lost a payment.
 const OVERFLOW_DURATION_MS: u64 = 2000;
+/// The longest wait of a payment without `timeout_seconds` in a queue that is getting shorter.
+const MAX_DRAIN_WAIT_MS: u64 = 60_000;
+const DRAIN_CHECK_INTERVAL_MS: u64 = 1000;
 /// Unendorsed payments get this share of the capacity.
 const UNENDORSED_SHARE: f32 = 0.75;
 /// The least window while one node or two hops explain the queues. A path that has become longer looks like such a queue.
@@ -80,6 +86,9 @@ struct Lane {
     queues: [BTreeSet<u64>; 2],
     /// A long queue loses nothing to a burst. Once it has lost a payment it only delays the others, and is short until then.
     overflow_end: NodeTime,
+    overflow_start: NodeTime,
+    /// Until then `OVERFLOW_WAIT_MS` applies.
+    short_wait_end: NodeTime,
     /// The hops that slow payments have last reported, the newest first.
     queued_hops: Vec<Hop>,
     /// A refusal or a queue at unrelated hops has shown that the congestion is real.
@@ -90,7 +99,8 @@ struct Lane {
 pub(crate) struct SendWindow {
     /// For the other receivers, and for `slow_receivers`.
     lanes: [Lane; 2],
-    slow_receivers: HashSet<NodeId>,
+    /// With the time of their last slow payment.
+    slow_receivers: HashMap<NodeId, NodeTime>,
     usual_delay: UsualDelay,
     /// By payment index.
     waiters: HashMap<u64, Waiter>,
@@ -102,6 +112,18 @@ impl Lane {
         let window = self.rate.compute_window(self.count_waiters(), usual_delay);
         self.rate.has_start_budget()
             && window.is_none_or(|window| (self.in_flight.len() + 1) as f32 <= window.max(min_window))
+    }
+
+    /// Records a refused request, or a payment that `has_waited` in vain.
+    fn record_loss(&mut self, now: NodeTime, has_waited: bool) {
+        if self.overflow_end <= now {
+            self.overflow_start = now;
+        }
+        self.overflow_end = now.add_ms(OVERFLOW_DURATION_MS);
+        let is_burst = !self.is_overload_confirmed && now.ms_since(self.overflow_start) < OVERFLOW_WAIT_MS;
+        if has_waited || now < self.short_wait_end || !is_burst {
+            self.short_wait_end = self.overflow_end;
+        }
     }
 
     fn count_waiters(&self) -> usize {
@@ -142,6 +164,15 @@ impl SendWindow {
         !self.waiters.is_empty()
     }
 
+    pub fn count_recent_payments(&self) -> usize {
+        self.lanes.iter().map(|lane| lane.in_flight.len()).sum()
+    }
+
+    pub fn is_draining(&mut self, now: NodeTime) -> bool {
+        self.set_time(now);
+        self.lanes.iter().any(|lane| lane.rate.is_draining())
+    }
+
     /// Returns whether most payments meet queues at unrelated hops. A detour would then only add to them.
     pub fn is_overload_widespread(&self) -> bool {
         self.lanes.iter().any(|lane| lane.rate.is_congested() && lane.is_overload_confirmed)
@@ -150,14 +181,14 @@ impl SendWindow {
     /// Counts a request to pay `receiver`. Returns false if it could not start in time, and so should not be stored.
     pub fn accept_request(&mut self, now: NodeTime, receiver: &NodeId, is_endorsed: bool) -> bool {
         self.set_time(now);
-        let lane = &mut self.lanes[usize::from(self.slow_receivers.contains(receiver))];
+        let lane = &mut self.lanes[usize::from(self.is_slow_receiver(now, receiver))];
         lane.rate.record_request();
         let (duration_ms, min_count) = if now < lane.overflow_end { OVERFLOW_CAPACITY } else { QUEUE_CAPACITY };
         let capacity = (lane.rate.get_peak_starts_per_ms() * duration_ms).max(min_count);
         let share = if is_endorsed { 1.0 } else { UNENDORSED_SHARE };
         let is_full = lane.rate.is_congested() && lane.count_waiters() as f32 >= share * capacity;
         if is_full && (is_endorsed || lane.queues[1].is_empty()) {
-            lane.overflow_end = now.add_ms(OVERFLOW_DURATION_MS);
+            lane.record_loss(now, false);
         }
         !is_full
     }
@@ -175,7 +206,8 @@ impl SendWindow {
             return WindowDecision::Start;
         }
         self.set_time(now);
-        let lane = &mut self.lanes[usize::from(self.slow_receivers.contains(&request.receiver))];
+        let lane_index = usize::from(self.is_slow_receiver(now, &request.receiver));
+        let lane = &mut self.lanes[lane_index];
         if !self.waiters.contains_key(&index) {
             if lane.count_waiters() == 0 && lane.has_room(self.usual_delay) {
                 lane.start_payment(now, index, request.receiver);
@@ -187,14 +219,23 @@ impl SendWindow {
             lane.queues[usize::from(request.is_endorsed)].insert(index);
         }
         let Waiter { request, since } = self.waiters.entry(index).or_insert(Waiter { request, since: now });
-        let deadline = since.add_ms(request.max_wait_ms);
+        let mut deadline = since.add_ms(request.max_wait_ms);
+        let is_draining = |lane: &Lane| {
+            lane.rate.is_draining()
+                && !lane.is_overload_confirmed
+                && lane.short_wait_end <= *since
+                && lane.queues[usize::from(request.is_endorsed)].contains(&index)
+        };
+        if deadline <= now && !request.has_timeout && self.lanes.iter().any(is_draining) {
+            deadline = now.add_ms(DRAIN_CHECK_INTERVAL_MS).min(since.add_ms(MAX_DRAIN_WAIT_MS));
+        }
         if now < deadline {
             waits.schedule(Task::Payment { index }, Deadline::Time(deadline));
             return WindowDecision::Wait;
         }
         // Unendorsed payments can starve, and a payer can choose any timeout.
         if request.is_endorsed && !request.has_timeout {
-            lane.overflow_end = now.add_ms(OVERFLOW_DURATION_MS);
+            self.lanes[lane_index].record_loss(now, true);
         }
         self.finish_payment(waits, index);
         WindowDecision::Fail
@@ -223,7 +264,7 @@ impl SendWindow {
                 && let Some(index) = self.lanes[lane_index].queues.iter_mut().rev().find_map(BTreeSet::pop_first)
             {
                 let WindowRequest { receiver, is_endorsed, .. } = self.waiters[&index].request;
-                if lane_index == 0 && self.slow_receivers.contains(&receiver) {
+                if lane_index == 0 && self.is_slow_receiver(now, &receiver) {
                     self.lanes[1].queues[usize::from(is_endorsed)].insert(index);
                 } else {
                     self.waiters.remove(&index);
@@ -266,7 +307,7 @@ impl SendWindow {
 
     /// Expiry goes in the order of the queue, so a payment with `timeout_seconds` also keeps the later ones.
     fn expire_overflowing_waiters(&mut self, now: NodeTime, waits: &mut WaitQueue) {
-        let lanes = self.lanes.iter_mut().filter(|lane| now < lane.overflow_end && lane.rate.is_congested());
+        let lanes = self.lanes.iter_mut().filter(|lane| now < lane.short_wait_end && lane.rate.is_congested());
         for queue in lanes.flat_map(|lane| &mut lane.queues) {
             while let Some(&index) = queue.first()
                 && let Some(waiter) = self.waiters.get_mut(&index)
@@ -284,26 +325,30 @@ impl SendWindow {
     fn select_sampled_lane(&mut self, now: NodeTime, index: u64, receiver: NodeId, delay_ms: u16) -> usize {
         self.set_time(now);
         let is_slow_lane = self.lanes[1].in_flight.contains_key(&index)
-            || (delay_ms > SLOW_DELAY_MS && self.slow_receivers.contains(&receiver));
+            || (delay_ms > SLOW_DELAY_MS && self.is_slow_receiver(now, &receiver));
         if delay_ms <= PROMPT_DELAY_MS {
             self.slow_receivers.remove(&receiver);
         } else if delay_ms > SLOW_DELAY_MS {
-            self.mark_slow_receiver(receiver);
+            self.mark_slow_receiver(now, receiver);
         }
         is_slow_lane.into()
     }
 
-    fn mark_slow_receiver(&mut self, receiver: NodeId) {
+    fn is_slow_receiver(&self, now: NodeTime, receiver: &NodeId) -> bool {
+        self.slow_receivers.get(receiver).is_some_and(|time| now.ms_since(*time) < SLOW_RECEIVER_DURATION_MS)
+    }
+
+    fn mark_slow_receiver(&mut self, now: NodeTime, receiver: NodeId) {
         if self.slow_receivers.len() >= MAX_SLOW_RECEIVER_COUNT {
             self.slow_receivers.clear();
         }
-        self.slow_receivers.insert(receiver);
+        self.slow_receivers.insert(receiver, now);
     }
 
     fn set_time(&mut self, now: NodeTime) {
         for lane_index in 0..self.lanes.len() {
             while let Some(receiver) = self.lanes[lane_index].pop_stalled_payment(now) {
-                self.mark_slow_receiver(receiver);
+                self.mark_slow_receiver(now, receiver);
             }
             let lane = &mut self.lanes[lane_index];
             lane.rate.set_time(now, lane.count_waiters() > 0);
