@@ -35,7 +35,8 @@ At 128 kbit/s the first 32 adds outlast `peer_timeout_ms`, and the release still
 | 78%; 94% | 98.9%; 97.7% | 88%; 92% |
 
 More payments settle at twice the peak, later, and the recovery from it loses one or two points. The guess that the 60 s cause this was not confirmed: limiting them changed little, and cost 10 payments of the burst of 300.
-The wait for the first hop and the expiry of slow receivers were not measured by themselves. No run was on an idle machine.
+A fourth run recovered to 99.8% and 61% with all fixes, to 100% and 71% without the expiry of slow receivers, and to 99.9% and 64% without the wait for the first hop.
+The expiry is thus the first suspect. No run was on an idle machine.
 
 ## False reports
 
