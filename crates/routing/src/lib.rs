@@ -24,6 +24,7 @@ mod router;
 mod scorer;
 mod search;
 mod search_ahead;
+mod split_budget;
 
 pub use graph::{Graph, GraphOrigin};
 pub use knowledge::AttemptOutcome;

@@ -1,6 +1,6 @@
 //! Plans the parts of a payment: turns flows into routes that meet every limit, and chooses among the plans.
 
-use std::collections::BTreeMap;
+use std::{cell::Cell, collections::BTreeMap};
 
 use sablewire_proto::{Msat, Scid};
 
@@ -12,6 +12,7 @@ use crate::{
     query::{Limit, RouteQuery},
     route::{Path, RouteHop, check_path},
     scorer::EdgeScorer,
+    split_budget::SplitBudget,
 };
 
 /// The most parts of one payment.
@@ -66,10 +67,12 @@ pub(crate) fn plan_parts(
     scorer: &EdgeScorer,
     route: Result<Vec<RouteHop>, Limit>,
     max_part_count: usize,
+    budget: &Cell<SplitBudget>,
 ) -> Result<PaymentPlan, Limit> {
+    let now = scorer.query.now;
     let max_part_count = max_part_count.min(MAX_PART_COUNT);
     let mut best_plan = route.map(|route| rate_plan(scorer, vec![route]));
-    if max_part_count > 1 && !best_plan.as_ref().is_ok_and(|plan| plan.is_likely) {
+    if max_part_count > 1 && !best_plan.as_ref().is_ok_and(|plan| plan.is_likely) && !budget.get().is_exhausted(now) {
         let plan_flows = |scorer: &EdgeScorer| {
             let groups = UNIT_COUNTS.iter().map(|unit_counts| -> Vec<_> {
                 unit_counts.iter().filter_map(|unit_count| plan_flow(scorer, *unit_count, max_part_count)).collect()
@@ -85,6 +88,8 @@ pub(crate) fn plan_parts(
                 best_plan = Ok(plan);
             }
         }
+        let has_found_split = best_plan.as_ref().is_ok_and(|best| best.plan.routes.len() > 1);
+        budget.set(budget.get().charge_search(now, scorer.graph.node_count(), has_found_split));
     }
     best_plan.map(|rated| rated.plan)
 }

@@ -1,6 +1,6 @@
 //! Route selection, and the feedback that attempts give to it.
 
-use std::{mem::take, sync::Arc};
+use std::{cell::Cell, mem::take, sync::Arc};
 
 use sablewire_proto::{Msat, NodeId, Scid, Timestamp, graph::GraphUpdate};
 
@@ -17,6 +17,7 @@ use crate::{
     scorer::EdgeScorer,
     search::{CheapestPath, enforce_limits, find_cheapest_path},
     search_ahead::SearchAhead,
+    split_budget::SplitBudget,
 };
 
 pub struct Router {
@@ -25,18 +26,26 @@ pub struct Router {
     pub(crate) cache: RouteCache,
     pub(crate) probe_budget: ProbeBudget,
     pub(crate) search_ahead: SearchAhead,
+    split_budget: Cell<SplitBudget>,
 }
 
 impl Router {
     pub fn new(graph: Arc<Graph>) -> Self {
-        let (knowledge, cache, probe_budget, search_ahead) = Default::default();
-        Self { graph: GraphOverlay::new(graph), knowledge, cache, probe_budget, search_ahead }
+        let (knowledge, cache, probe_budget, search_ahead, split_budget) = Default::default();
+        Self { graph: GraphOverlay::new(graph), knowledge, cache, probe_budget, search_ahead, split_budget }
     }
 
     /// Returns a router with the same graph and knowledge, for a search on another thread. It shares the graph's bulk.
     pub fn copy_without_cache(&self) -> Self {
-        let (cache, probe_budget, search_ahead) = Default::default();
-        Self { graph: self.graph.clone(), knowledge: self.knowledge.clone(), cache, probe_budget, search_ahead }
+        let (cache, probe_budget, search_ahead, split_budget) = Default::default();
+        Self {
+            graph: self.graph.clone(),
+            knowledge: self.knowledge.clone(),
+            cache,
+            probe_budget,
+            search_ahead,
+            split_budget,
+        }
     }
 
     /// Continues with `graph`, and keeps what attempts have shown about the nodes that it has.
@@ -61,7 +70,7 @@ impl Router {
 
     /// Returns a route of low cost that meets every limit of `query` and repeats no node.
     pub fn find_route(&mut self, query: &RouteQuery) -> Result<Vec<RouteHop>, Limit> {
-        let Self { graph, knowledge, cache, probe_budget, search_ahead } = self;
+        let Self { graph, knowledge, cache, probe_budget, search_ahead, .. } = self;
         knowledge.remove_expired(query.now);
         cache.remove_expired(query.now, graph.revision);
         let scorer = EdgeScorer::new(graph, knowledge, query)?;
@@ -108,17 +117,17 @@ impl Router {
     /// need not be excluded, because a smaller part may pass.
     pub fn plan_payment(&mut self, query: &RouteQuery, max_part_count: usize) -> Result<PaymentPlan, Limit> {
         let route = self.find_route(query);
-        self.split_payment(query, route, max_part_count)
+        plan_parts(&EdgeScorer::new(&self.graph, &self.knowledge, query)?, route, max_part_count, &Cell::default())
     }
 
-    /// As [`Self::plan_payment`], for the `route` that `find_route` has returned.
+    /// As [`Self::plan_payment`], for the `route` that `find_route` has returned. It returns `route` once recent splits have taken too much time.
     pub fn split_payment(
         &self,
         query: &RouteQuery,
         route: Result<Vec<RouteHop>, Limit>,
         max_part_count: usize,
     ) -> Result<PaymentPlan, Limit> {
-        plan_parts(&EdgeScorer::new(&self.graph, &self.knowledge, query)?, route, max_part_count)
+        plan_parts(&EdgeScorer::new(&self.graph, &self.knowledge, query)?, route, max_part_count, &self.split_budget)
     }
 
     /// Chooses a channel for each step from `query.source` through `nodes`. Among parallel channels it prefers one that

@@ -91,7 +91,7 @@ impl SearchAhead {
 impl Router {
     /// Returns the search that `find_route` would begin with, unless it has a cached path or `query` is that of a retry.
     pub fn prepare_search(&mut self, query: &RouteQuery) -> Option<PathSearch> {
-        let Self { graph, knowledge, cache, probe_budget, search_ahead } = self;
+        let Self { graph, knowledge, cache, probe_budget, search_ahead, .. } = self;
         knowledge.remove_expired(query.now);
         cache.remove_expired(query.now, graph.revision);
         let scorer = EdgeScorer::new(graph, knowledge, query).ok().filter(|_| query.is_cacheable())?;

@@ -196,3 +196,19 @@ fn plan_meets_every_limit_on_random_graphs() {
     }
     assert!(split_count > 300, "split_count {split_count}");
 }
+
+#[test]
+fn fruitless_searches_use_up_the_budget_for_splits_until_it_has_grown_again() {
+    let (wide, narrow) = (build_policy(1 << 30, 0), build_policy(100_000_000, 10));
+    let mut channels = vec![([0, 1], wide), ([1, 3], narrow), ([0, 2], wide), ([2, 3], narrow)];
+    channels.extend((2..100).map(|index| ([2 * index, 2 * index + 1], wide)));
+    let router = build_router(&channels);
+    let has_split = |amount, now| {
+        let query = RouteQuery { amount: Msat(amount), now: Timestamp(now), ..build_query(0, 3) };
+        router.split_payment(&query, Err(Limit::ChannelMaximum), MAX_PART_COUNT).is_ok()
+    };
+    assert!(has_split(120_000_000, 1000));
+    assert!((0..5000).all(|_| !has_split(1 << 31, 1000)));
+    assert!(!has_split(120_000_000, 1000));
+    assert!(has_split(120_000_000, 1002));
+}
