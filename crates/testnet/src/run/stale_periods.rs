@@ -22,10 +22,14 @@ impl StalePeriodRecorder {
     pub async fn watch_node(self, network: Arc<Network>, node: Arc<LocalNode>, clock: ScenarioClock) {
         let (mut availability, mut generation) = (network.get_node(node.index).availability.subscribe(), 0);
         while availability.wait_for(|state| state.disk_generation > generation).await.is_ok() {
-            generation = availability.borrow().disk_generation;
             let period_index = self.start_period(&node, clock.get_time_ms());
-            // A node can learn of its loss from the ledger, so `is_stale` is conclusive only once it is synced.
-            while !node.client.get_info().await.is_ok_and(|info| info.is_synced && !info.is_stale) {
+            loop {
+                // A further fault of the disk extends the period.
+                generation = availability.borrow().disk_generation;
+                // A node can learn of its loss from the ledger, so `is_stale` is conclusive only once it is synced.
+                if node.client.get_info().await.is_ok_and(|info| info.is_synced && !info.is_stale) {
+                    break;
+                }
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
             self.lock_periods()[period_index].end_ms = Some(clock.get_time_ms());
