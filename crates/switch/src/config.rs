@@ -97,7 +97,7 @@ impl Default for SwitchConfig {
             min_keysend_msat: Msat(1000),
             history_limit: 250_000,
             retained_settle_count: RETAINED_SETTLE_COUNT,
-            result_batch_size: 256,
+            result_batch_size: 1024,
             max_paid_results_mib: 4096,
             max_unpaid_results_mib: 256,
             default_policy: ChannelPolicy::default(),
