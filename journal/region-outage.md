@@ -62,6 +62,8 @@ A first guess was that route searches in the damaged graph took the CPU time. A 
 
 ## What remains
 
+[The repeat at full size](full-size-features.md) had a clean audit, and 81% of the payments with a healthy route settled within 10 s.
+
 - With the leader in the failed region, 99.9% is missed. The election, the ticks' wait of 5 s for the missing nodes, and the claim deadline add up to over 10 s for the payments that meet the region first.
 - An outage still multiplies the attempts by about 1.7. A network without that headroom sheds healthy payments as `node_overloaded`.
 - A hub's records are downloaded whole if one has changed, and a relay's connection gives heartbeats no priority over them.
