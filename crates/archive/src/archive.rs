@@ -1,6 +1,6 @@
 //! The set of segments: look-ups, and the choice of what to merge and what to drop.
 
-use std::{collections::BTreeMap, mem::take, ops::Range, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeMap, mem::take, ops::Range, sync::Arc};
 
 use crate::{
     Directory, Job, JobOutcome, Manifest, NewRecord, RankVersion, Segment, TimeBounds, filter::compute_fingerprint,
@@ -53,7 +53,22 @@ fn read_values(
     merge_records(sources, rank_version).map(|record| record.value)
 }
 
+fn read_sequence(segments: &[Arc<Segment>], range: Range<u64>) -> impl Iterator<Item = Vec<u8>> {
+    let sources = segments.iter().map(move |segment| segment.read_sequence(range.clone()));
+    merge_sorted(sources, |(sequence, _)| *sequence).map(|(_, record)| record.value)
+}
+
 impl Reader {
+    /// See [`Archive::read_sequence`].
+    pub fn read_sequence(&self, range: Range<u64>) -> impl Iterator<Item = Vec<u8>> {
+        read_sequence(&self.segments, range)
+    }
+
+    pub fn read_sequence_in_reverse(&self, range: Range<u64>) -> impl Iterator<Item = Vec<u8>> {
+        let sources = self.segments.iter().map(move |segment| segment.read_sequence(range.clone()).rev());
+        merge_sorted(sources, |(sequence, _)| Reverse(*sequence)).map(|(_, record)| record.value)
+    }
+
     /// See [`Archive::read_values`].
     pub fn read_values(&self, start_index: u64) -> impl Iterator<Item = Vec<u8>> {
         read_values(&self.segments, self.rank_version, start_index)
@@ -132,8 +147,7 @@ impl Archive {
 
     /// Returns the values of the records whose [`NewRecord::sequence`] is in `range`, in that order.
     pub fn read_sequence(&self, range: Range<u64>) -> impl Iterator<Item = Vec<u8>> {
-        let sources = self.segments.iter().map(move |segment| segment.read_sequence(range.clone()));
-        merge_sorted(sources, |(sequence, _)| *sequence).map(|(_, record)| record.value)
+        read_sequence(&self.segments, range)
     }
 
     /// Of the records that retention has dropped.

@@ -175,16 +175,20 @@ impl Segment {
     }
 
     /// Returns the records with a sequence number in `range`, with that number and in its order.
-    pub(crate) fn read_sequence(&self, range: Range<u64>) -> impl Iterator<Item = (u64, Record)> {
-        let entries = self.read_keys(range.start).take_while(move |entry| entry.fingerprint < range.end);
+    pub(crate) fn read_sequence(&self, range: Range<u64>) -> impl DoubleEndedIterator<Item = (u64, Record)> {
+        let key_blocks = self.content.iter().flat_map(move |Content { file, keys, .. }| {
+            let block_indices = keys.find_blocks_from(range.start);
+            let end_index = block_indices.end.min(keys.find_blocks_from(range.end).start + 1);
+            (block_indices.start..end_index).filter_map(|index| self.read_block::<KeyEntry>(&**file, keys, index))
+        });
+        let entries = key_blocks.flatten().filter(move |entry| range.contains(&entry.fingerprint));
         // Consecutive numbers are often in one block.
         let (mut cached_block_index, mut block) = (None, Vec::<Record>::new());
         entries.filter(KeyEntry::is_sequence).filter_map(move |entry| {
             let (Content { file, records, .. }, index) = (self.content.as_ref()?, entry.get_record_index());
             let block_index = records.find_blocks_from(index).next()?;
             if cached_block_index.replace(block_index) != Some(block_index) {
-                let result = records.read_block(&**file, block_index).and_then(|bytes| decode_block(&bytes));
-                block = self.record_damage(result).unwrap_or_default();
+                block = self.read_block(&**file, records, block_index).unwrap_or_default();
             }
             let position = block.binary_search_by_key(&index, |record| record.index).ok()?;
             Some((entry.fingerprint, block[position].clone()))
@@ -200,10 +204,12 @@ impl Segment {
     }
 
     fn read_items<T: Item>(&self, file: &dyn ReadAt, table: &BlockTable, start_key: u64) -> impl Iterator<Item = T> {
-        let read_block =
-            move |index| self.record_damage(table.read_block(file, index).and_then(|block| decode_block(&block)));
-        let items = table.find_blocks_from(start_key).filter_map(read_block).flatten();
+        let items = table.find_blocks_from(start_key).filter_map(|index| self.read_block(file, table, index)).flatten();
         items.skip_while(move |item: &T| item.get_search_key() < start_key)
+    }
+
+    fn read_block<T: Item>(&self, file: &dyn ReadAt, table: &BlockTable, block_index: usize) -> Option<Vec<T>> {
+        self.record_damage(table.read_block(file, block_index).and_then(|block| decode_block(&block)))
     }
 
     pub fn record_damage<T>(&self, result: io::Result<T>) -> Option<T> {

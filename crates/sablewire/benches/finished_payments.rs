@@ -168,9 +168,22 @@ fn main() {
     report_latency("payments before a time", &samples, |(_, payment)| {
         read_page(sender, format!("/v1/payments?end_ms={}&reverse=true", payment.created_at_ms.0 + 1));
     });
-    report_latency("listmovements of a rare kind", &samples[..5], |_| {
-        sender.run_command(&["listmovements", "--kind", "adjustment"]);
-    });
+    for (node, command) in [
+        (sender, "listmovements --kind adjustment"),
+        (sender, "listmovements --kind channel_open --reverse"),
+        (sender, "listmovements --kind payment --reverse --limit 1000"),
+        (sender, "listpayments --status pending"),
+        (sender, "listpayments --status pending --reverse"),
+        (sender, "listpayments --status failed"),
+        (sender, "listpayments --status failed --reverse"),
+        (sender, "listpayments --status settled --reverse --limit 1000"),
+        (receiver, "listinvoices --status open"),
+        (receiver, "listinvoices --status cancelled --reverse"),
+        (receiver, "listinvoices --status outcome_unknown"),
+        (receiver, "listinvoices --status settled --reverse --limit 1000"),
+    ] {
+        report_latency(command, &samples[..9], |_| drop(node.run_command(&Vec::from_iter(command.split(' ')))));
+    }
     println!("before the export, {}", describe_usage(sender));
     let started_at = Instant::now();
     let mut export =

@@ -336,7 +336,9 @@ fn sequence_lists_the_retained_records_in_its_own_order() {
             let is_listed = |index: &u64| get_sequence(*index).is_some_and(|sequence| range.contains(&sequence));
             let mut indices = Vec::from_iter((0..3000).filter(is_listed).filter(|index| has_record(&archive, *index)));
             indices.sort_unstable_by_key(|index| get_sequence(*index));
-            assert!(archive.read_sequence(range.clone()).eq(indices.into_iter().map(build_value)), "{range:?}");
+            let values = indices.into_iter().map(build_value);
+            assert!(archive.read_sequence(range.clone()).eq(values.clone()), "{range:?}");
+            assert!(archive.create_reader().read_sequence_in_reverse(range.clone()).eq(values.rev()), "{range:?}");
         }
     }
 }

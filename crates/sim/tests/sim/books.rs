@@ -88,9 +88,10 @@ fn pages_equal_a_filter_of_all_movements_across_files_and_clock_steps() {
     assert_eq!(all.windows(2).filter(|pair| pair[1].time_ms < pair[0].time_ms).count(), 2);
     let reader = world.find_switch(A).unwrap().create_movement_reader();
     let times = Vec::from_iter(all.iter().step_by(9).map(|movement| Some(movement.time_ms)).chain([None]));
-    for ((start_ms, end_ms), (reverse, kind)) in
-        combine_cases(combine_cases(times.clone(), times), [(false, None), (true, None), (true, Some(Payment))])
-    {
+    for ((start_ms, end_ms), (reverse, kind)) in combine_cases(
+        combine_cases(times.clone(), times),
+        [(false, None), (true, None), (false, Some(Payment)), (true, Some(Payment)), (true, Some(ChannelOpen))],
+    ) {
         let range = start_ms.unwrap_or_default()..end_ms.unwrap_or(Timestamp(u64::MAX));
         let is_match =
             |movement: &&Movement| range.contains(&movement.time_ms) && kind.is_none_or(|kind| kind == movement.kind);

@@ -169,7 +169,8 @@ fn time_ranges_of_invoices_equal_a_filter_across_files_restarts_and_clock_steps(
         world.run_for(500);
         let switch = world.find_switch(C).unwrap();
         let times = Vec::from_iter(switch.list_invoices(0).map(|view| Some(view.invoice.created_at_ms)).chain([None]));
-        let orders = [(false, None), (true, None), (false, Some(InvoiceStatus::Settled))];
+        let statuses = [None, Some(InvoiceStatus::Settled), Some(InvoiceStatus::Cancelled)];
+        let orders = [false, true].map(|reverse| statuses.map(|status| (reverse, status))).concat();
         for ((start_ms, end_ms), (reverse, status)) in combine_cases(combine_cases(times.clone(), times), orders) {
             let query = ListQuery { start_ms, end_ms, reverse, status, ..ListQuery::default() };
             let mut expected = Vec::from_iter(

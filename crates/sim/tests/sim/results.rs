@@ -1,7 +1,7 @@
 //! Finished payments and invoices in the archives: retention, failed writes and data loss.
 
 use sablewire_api::{
-    CommandError, HoldAction::*, InvoiceRequest, InvoiceStatus, PaymentOptions, PaymentStatus, PaymentView,
+    CommandError, HoldAction::*, InvoiceRequest, InvoiceStatus, ListQuery, PaymentOptions, PaymentStatus, PaymentView,
 };
 use sablewire_proto::{Preimage, invoice::Invoice};
 use sablewire_scenario::{FaultAction::*, NodeIndex};
@@ -129,6 +129,32 @@ fn invoice_that_a_lost_period_settled_does_not_stay_cancelled() {
         assert_promises(&mut world);
         let statuses = [&expired, &paid].map(|invoice| get_invoice_status(&world, B, invoice));
         assert_eq!(statuses, [InvoiceStatus::Cancelled, InvoiceStatus::OutcomeUnknown]);
+    }
+}
+
+#[test]
+fn status_filters_find_archived_unknown_outcomes_across_restarts() {
+    let mut world = start_network(&[[A, B]], |config| {
+        (config.switch.result_batch_size, config.wal.min_record_count) = (1, 1);
+    });
+    send_payment(&mut world, &[A, B], Settle, 0);
+    world.run_for(1000);
+    let invoice = create_invoice(&mut world, B, build_request(Settle, 0));
+    world.back_up_disk(B);
+    pay_invoice(&mut world, &[A, B], &invoice, None);
+    world.run_for(1000);
+    restore_disk(&mut world, B, Restore::Backup, 0);
+    for _ in 0..2 {
+        for _ in 0..20 {
+            world.run_for(1000);
+            send_payment(&mut world, &[A, B], Settle, 0);
+        }
+        for reverse in [false, true] {
+            let query = ListQuery { status: Some(InvoiceStatus::OutcomeUnknown), reverse, ..ListQuery::default() };
+            let items = world.find_switch(B).unwrap().query_invoices(&query).items;
+            assert_eq!(Vec::from_iter(items.iter().map(|view| view.invoice.payment_hash)), [invoice.payment_hash]);
+        }
+        world.inject_fault(B, Kill, 0);
     }
 }
 

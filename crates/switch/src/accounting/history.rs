@@ -16,7 +16,10 @@ use sablewire_archive::{
 };
 use sablewire_proto::{PaymentHash, Timestamp};
 
-use super::feed::{Feed, FeedIndex};
+use super::{
+    UnknownOutcomeIndex,
+    feed::{Feed, FeedIndex},
+};
 use crate::runtime::Context;
 
 /// Bounds the time for which encoding a batch delays a cycle.
@@ -52,6 +55,7 @@ pub(crate) trait HistoryEntry: Clone + BorshSerialize + BorshDeserialize {
     fn idempotency_key(&self) -> Option<&str>;
     /// `None` while the entry is live, which includes a provisional result.
     fn classify_result(&self) -> Option<ResultClass>;
+    fn is_outcome_unknown(&self) -> bool;
     /// When the entry was created, and when its invoice expires.
     fn get_times(&self) -> TimeBounds;
     /// Of two archived versions of an entry, that with the higher rank is the later one.
@@ -110,6 +114,8 @@ pub(crate) struct History<T> {
     pub feed: Feed,
     /// Only snapshots store it.
     pub time_order: TimeOrder,
+    /// Only snapshots store it, as they do the archives' manifests.
+    pub unknown_outcomes: UnknownOutcomeIndex,
 }
 
 fn encode_value(value: &impl BorshSerialize) -> Vec<u8> {
@@ -159,6 +165,7 @@ impl<T: HistoryEntry> History<T> {
             has_loaded_manifest: false,
             feed: Feed::default(),
             time_order: TimeOrder::default(),
+            unknown_outcomes: UnknownOutcomeIndex::default(),
         }
     }
 
@@ -292,10 +299,15 @@ impl<T: HistoryEntry> History<T> {
     pub fn list_classes(&self, start_index: u64, classes: &[ResultClass]) -> impl Iterator<Item = T> {
         let live = self.entries.range(start_index..).map(|(_, entry)| T::clone(entry));
         let mut sources: Vec<Box<dyn Iterator<Item = T>>> = vec![Box::new(live)];
-        for archive in classes.iter().map(|class| self.get_archive(*class)) {
-            sources.push(Box::new(archive.read_values(start_index).map(|value| decode_entry(&value))));
+        for class in classes {
+            sources.push(Box::new(self.list_archived(start_index, *class)));
         }
         merge_sorted(sources, T::index)
+    }
+
+    /// Includes the entries that another version overrides.
+    pub fn list_archived(&self, start_index: u64, class: ResultClass) -> impl Iterator<Item = T> {
+        self.get_archive(class).read_values(start_index).map(|value| decode_entry(&value))
     }
 
     /// Returns an index before which every entry was created before `time`.
@@ -336,6 +348,7 @@ impl<T: HistoryEntry> History<T> {
     pub fn load_manifest(&mut self, manifest: HistoryManifest) {
         (self.next_index, self.has_loaded_manifest) = (self.next_index.max(manifest.next_index), true);
         self.time_order = TimeOrder { first_index: self.next_index, last_time_ms: 0 };
+        self.unknown_outcomes = UnknownOutcomeIndex::with_unmarked_entries(self.next_index);
         for (partition, manifest) in self.partitions.iter_mut().zip(manifest.archives) {
             partition.archive.load_manifest(manifest);
         }
@@ -442,6 +455,9 @@ impl<T: HistoryEntry> History<T> {
     /// second version could be dropped or damaged before the first.
     fn prepare_record(&mut self, index: u64) -> Option<NewRecord> {
         let entry = &*self.entries[&index];
+        if entry.is_outcome_unknown() {
+            self.unknown_outcomes.insert(index);
+        }
         let (record, classes) = (encode_record(entry), if T::IS_REVISABLE { &ResultClass::ALL[..] } else { &[] });
         let archived =
             self.find_archived(Key::Hash(entry.payment_hash()), classes).find(|other| other.index() == index);

@@ -5,7 +5,7 @@ use std::ops::Range;
 use sablewire_api::{InvoiceStatus, InvoiceView, ListQuery, Page, PaymentStatus, PaymentView};
 use sablewire_proto::Timestamp;
 
-use super::{History, HistoryEntry, ResultClass};
+use super::{History, HistoryEntry, ResultClass, selection::Selection};
 use crate::Switch;
 
 /// Bounds the time for which one page delays a cycle.
@@ -31,15 +31,11 @@ pub(super) fn find_first_index(
     range.start
 }
 
-/// Returns indices outside which no entry of `classes` is in the time range of `query`.
-fn bound_indices<T: HistoryEntry, S>(
-    history: &History<T>,
-    query: &ListQuery<S>,
-    classes: &[ResultClass],
-) -> Range<u64> {
+/// Returns indices outside which no entry of `selection` is in the time range of `query`.
+fn bound_indices<T: HistoryEntry, S>(history: &History<T>, query: &ListQuery<S>, selection: Selection) -> Range<u64> {
     let ordered = history.time_order.first_index..history.next_index();
     let read_next = |index| {
-        let entry = history.list_classes(index, classes).next()?;
+        let entry = selection.list_entries(history, index).next()?;
         Some((entry.index(), Timestamp(entry.get_times().created_at_ms)))
     };
     let start_index = query.start_ms.map_or(0, |time| match history.bound_first_index_since(time) {
@@ -49,15 +45,15 @@ fn bound_indices<T: HistoryEntry, S>(
     start_index..query.end_ms.map_or(ordered.end, |time| find_first_index(ordered.clone(), time, read_next))
 }
 
-/// `classes` has the archives that can hold a match.
+/// `selection` must include every match.
 fn read_page<T: HistoryEntry, S: PartialEq, V>(
     history: &History<T>,
     query: &ListQuery<S>,
-    classes: &[ResultClass],
+    selection: Selection,
     to_view: fn(&T) -> V,
     get_status: fn(&V) -> S,
 ) -> Page<V> {
-    let Range { start: first_index, end: end_index } = bound_indices(history, query, classes);
+    let Range { start: first_index, end: end_index } = bound_indices(history, query, selection);
     let mut items = Vec::new();
     // Returns false if the page was already full.
     let mut add_entry = |entry: &T| {
@@ -77,7 +73,7 @@ fn read_page<T: HistoryEntry, S: PartialEq, V>(
             }
             let window_start = end_index.saturating_sub(width).max(first_index);
             let window = Vec::from_iter(
-                history.list_classes(window_start, classes).take_while(|entry| entry.index() < end_index),
+                selection.list_entries(history, window_start).take_while(|entry| entry.index() < end_index),
             );
             if let Some(entry) = window.iter().rev().find(|entry| !add_entry(entry)) {
                 break Some(entry.index());
@@ -86,8 +82,8 @@ fn read_page<T: HistoryEntry, S: PartialEq, V>(
             (end_index, width) = (window_start, MAX_WINDOW_WIDTH.min(2 * width));
         }
     } else {
-        let mut entries = history
-            .list_classes(query.start_index.unwrap_or(0).max(first_index), classes)
+        let mut entries = selection
+            .list_entries(history, query.start_index.unwrap_or(0).max(first_index))
             .take_while(|entry| entry.index() < end_index)
             .enumerate();
         entries.find(|(count, entry)| *count == MAX_READ_COUNT || !add_entry(entry)).map(|(_, entry)| entry.index())
@@ -154,20 +150,23 @@ impl Switch {
     }
 
     pub fn query_invoices(&self, query: &ListQuery<InvoiceStatus>) -> Page<InvoiceView> {
-        let classes: &[_] = match query.status {
-            Some(InvoiceStatus::Open | InvoiceStatus::Accepted) => &[],
-            Some(InvoiceStatus::Settled | InvoiceStatus::OutcomeUnknown) => &[ResultClass::Paid],
-            // A paid version of an entry overrides an unpaid one.
-            Some(InvoiceStatus::Cancelled) | None => &ResultClass::ALL,
+        let selection = match query.status {
+            Some(InvoiceStatus::Open | InvoiceStatus::Accepted) => Selection::None,
+            Some(InvoiceStatus::Settled) => Selection::Paid,
+            Some(InvoiceStatus::OutcomeUnknown) => Selection::UnknownOutcomes,
+            Some(InvoiceStatus::Cancelled) => Selection::Unpaid,
+            None => Selection::All,
         };
-        read_page(self.state.invoices.history(), query, classes, |record| record.to_view(), |view| view.status)
+        read_page(self.state.invoices.history(), query, selection, |record| record.to_view(), |view| view.status)
     }
 
     pub fn query_payments(&self, query: &ListQuery<PaymentStatus>) -> Page<PaymentView> {
-        let classes: &[_] = match query.status {
-            Some(PaymentStatus::Pending | PaymentStatus::Settled) => &[ResultClass::Paid],
-            Some(PaymentStatus::Failed) | None => &ResultClass::ALL,
+        let selection = match query.status {
+            Some(PaymentStatus::Pending) => Selection::UnknownOutcomes,
+            Some(PaymentStatus::Settled) => Selection::Paid,
+            Some(PaymentStatus::Failed) => Selection::Unpaid,
+            None => Selection::All,
         };
-        read_page(self.state.payments.history(), query, classes, |record| record.to_view(), |view| view.status)
+        read_page(self.state.payments.history(), query, selection, |record| record.to_view(), |view| view.status)
     }
 }

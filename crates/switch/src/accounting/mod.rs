@@ -8,6 +8,7 @@ mod listing;
 mod movement_log;
 mod reconciliation;
 mod results;
+mod selection;
 mod totals;
 
 pub(crate) use books::BooksRecord;
@@ -17,4 +18,5 @@ pub(crate) use movement_log::MovementManifest;
 pub use movement_log::MovementReader;
 pub use results::ArchiveId;
 pub(crate) use results::compute_record_bounds;
+pub(crate) use selection::UnknownOutcomeIndex;
 pub(crate) use totals::{Accounting, Counter, TotalsDelta, TotalsRecord};

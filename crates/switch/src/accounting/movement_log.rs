@@ -9,7 +9,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use sablewire_api::{Movement, MovementQuery, Page};
+use sablewire_api::{Movement, MovementKind, MovementQuery, Page};
 use sablewire_archive::{Archive, Directory, Job, JobOutcome, Manifest, NewRecord, Reader, RebuildInput, TimeBounds};
 use sablewire_proto::{Timestamp, encode};
 
@@ -22,9 +22,7 @@ const BATCH_SIZE_FACTOR: usize = 2;
 const MIN_CLOCK_STEP_MS: u64 = 1000;
 /// So they do after this many larger steps.
 const MAX_RUN_COUNT: usize = 256;
-/// Bounds the work for one page.
-const MAX_READ_COUNT: u64 = 65_536;
-/// An archive is read only forwards, so a reverse page reads windows of this many movements.
+/// An archive's records are read only forwards, so a reverse page of all kinds reads windows of this many movements.
 const WINDOW_WIDTH: u64 = 1024;
 
 /// What the movements so far imply.
@@ -60,10 +58,16 @@ fn decode_movement(bytes: &[u8]) -> Movement {
     borsh::from_slice(bytes).expect("a checksum covers each stored movement")
 }
 
+/// The archive's second order is by kind, and then by index.
+fn compute_sequence(kind: MovementKind, index: u64) -> u64 {
+    (kind as u64) << 56 | index
+}
+
 fn decode_record(bytes: &[u8]) -> NewRecord {
-    let (index, time_ms) = BorshDeserialize::deserialize(&mut &*bytes).expect("a movement starts with these fields");
+    let (index, time_ms, kind) =
+        BorshDeserialize::deserialize(&mut &*bytes).expect("a movement starts with these fields");
     let times = TimeBounds { created_at_ms: time_ms, expires_at_ms: time_ms };
-    NewRecord { index, keys: Vec::new(), sequence: None, times, value: bytes.into() }
+    NewRecord { index, keys: Vec::new(), sequence: Some(compute_sequence(kind, index)), times, value: bytes.into() }
 }
 
 impl MovementLog {
@@ -189,27 +193,15 @@ pub struct MovementReader {
 }
 
 impl MovementReader {
-    /// A filtered page can be short, even empty, and still have a `next_index`.
     pub fn read_page(&self, query: &MovementQuery) -> Page<Movement> {
-        let (mut items, mut next_index) = (Vec::new(), None);
-        for (movement, read_count) in self.list_in_time_range(query).zip(0..) {
-            let is_match = query.kind.is_none_or(|kind| kind == movement.kind);
-            if read_count == MAX_READ_COUNT || (is_match && items.len() == query.limit) {
-                next_index = Some(movement.index);
-                break;
-            }
-            items.extend(is_match.then_some(movement));
-        }
+        let mut movements = self.list_movements(query);
+        let items = movements.by_ref().take(query.limit).collect();
+        let next_index = movements.next().map(|movement| movement.index);
         Page {
             items,
             next_index,
             warnings: self.describe_retention(query).into_iter().chain(self.list_damage()).collect(),
         }
-    }
-
-    /// Returns every match of `query`, whatever its `limit`.
-    pub fn list_movements(&self, query: &MovementQuery) -> impl Iterator<Item = Movement> {
-        self.list_in_time_range(query).filter(|movement| query.kind.is_none_or(|kind| kind == movement.kind))
     }
 
     /// Describes the movements that retention has dropped, if `query` could have matched one.
@@ -223,7 +215,8 @@ impl MovementReader {
         self.archive.list_damage().map(String::from)
     }
 
-    fn list_in_time_range(&self, query: &MovementQuery) -> Box<dyn Iterator<Item = Movement> + '_> {
+    /// Returns every match of `query`, whatever its `limit`.
+    pub fn list_movements(&self, query: &MovementQuery) -> Box<dyn Iterator<Item = Movement> + '_> {
         let Position { next_index, ref run_starts, .. } = self.position;
         let (min_index, end_index) = match query.start_index {
             Some(index) if query.reverse => (0, index.saturating_add(1)),
@@ -237,7 +230,9 @@ impl MovementReader {
             let find_index = |time| find_first_index(run.clone(), time, read_next);
             query.start_ms.map_or(run.start, find_index)..query.end_ms.map_or(run.end, find_index)
         });
-        if !query.reverse {
+        if let Some(kind) = query.kind {
+            return self.list_kind(kind, ranges, query.reverse);
+        } else if !query.reverse {
             return Box::new(ranges.flat_map(|range| self.read_range(range)));
         }
         let first_index = self.read_range(0..next_index).next().map_or(0, |movement| movement.index);
@@ -247,6 +242,31 @@ impl MovementReader {
             last_indices.map(move |index| (index + 1).saturating_sub(WINDOW_WIDTH).max(start_index)..index + 1)
         });
         Box::new(windows.flat_map(|window| Vec::from_iter(self.read_range(window)).into_iter().rev()))
+    }
+
+    fn list_kind<'a>(
+        &'a self,
+        kind: MovementKind,
+        ranges: impl DoubleEndedIterator<Item = Range<u64>> + 'a,
+        is_reverse: bool,
+    ) -> Box<dyn Iterator<Item = Movement> + 'a> {
+        let ranges = ranges.filter(|range| !range.is_empty()).map(move |range| {
+            let sequences = compute_sequence(kind, range.start)..compute_sequence(kind, range.end);
+            let recent = self.recent.iter().map(|bytes| decode_movement(bytes));
+            (sequences, recent.filter(move |movement| movement.kind == kind && range.contains(&movement.index)))
+        });
+        let decode = |bytes: Vec<u8>| decode_movement(&bytes);
+        if is_reverse {
+            Box::new(ranges.rev().flat_map(move |(sequences, recent)| {
+                recent.rev().chain(self.archive.read_sequence_in_reverse(sequences).map(decode))
+            }))
+        } else {
+            Box::new(
+                ranges.flat_map(move |(sequences, recent)| {
+                    self.archive.read_sequence(sequences).map(decode).chain(recent)
+                }),
+            )
+        }
     }
 
     fn read_range(&self, range: Range<u64>) -> impl Iterator<Item = Movement> + use<'_> {

@@ -10,7 +10,10 @@ use sablewire_proto::{
 };
 
 use crate::{
-    accounting::{BooksRecord, FeedRecord, HistoryManifest, MovementManifest, TimeOrder, TotalsDelta, TotalsRecord},
+    accounting::{
+        BooksRecord, FeedRecord, HistoryManifest, MovementManifest, TimeOrder, TotalsDelta, TotalsRecord,
+        UnknownOutcomeIndex,
+    },
     channel::{LinkEvent, LinkInfo},
     forwarding::{Fingerprint, HtlcKey, IncomingDelta, IncomingHtlc, OutgoingDelta, OutgoingHtlc},
     ledger::{OwnershipRecord, ReceivedSettlesRecord, SignedCheckpoint},
@@ -135,4 +138,6 @@ pub(crate) enum Entry<'a> {
     Liquidity(LiquidityEntry) = 80,
     /// Of the invoices and of the payments. It follows their manifests.
     TimeOrders([TimeOrder; 2]) = 68,
+    /// The same.
+    UnknownOutcomes(Box<[UnknownOutcomeIndex; 2]>) = 69,
 }

@@ -276,6 +276,8 @@ impl State {
         write(Entry::ArchivedInvoices(Box::new(invoices.history().build_manifest())));
         write(Entry::ArchivedPayments(Box::new(payments.history().build_manifest())));
         write(Entry::TimeOrders([invoices.history().time_order, payments.history().time_order]));
+        let unknown_outcomes = [&invoices.history().unknown_outcomes, &payments.history().unknown_outcomes];
+        write(Entry::UnknownOutcomes(Box::new(unknown_outcomes.map(Clone::clone))));
         write(Entry::InvoiceFeed(Borrowed(invoices.history().feed.record())));
         write(Entry::PaymentFeed(Borrowed(payments.history().feed.record())));
         invoices.history().list_live().flat_map(list_invoice_entries).for_each(&mut write);
@@ -404,6 +406,9 @@ impl State {
             }
             Entry::TimeOrders(orders) => {
                 [self.invoices.history_mut().time_order, self.payments.history_mut().time_order] = orders
+            }
+            Entry::UnknownOutcomes(indices) => {
+                [self.invoices.history_mut().unknown_outcomes, self.payments.history_mut().unknown_outcomes] = *indices
             }
             Entry::InvoiceFeed(record) => self.invoices.history_mut().feed.restore_record(record.into_owned()),
             Entry::PaymentFeed(record) => self.payments.history_mut().feed.restore_record(record.into_owned()),

@@ -251,6 +251,10 @@ impl HistoryEntry for InvoiceRecord {
         (self.state.is_final() && !self.is_provisional).then_some(class)
     }
 
+    fn is_outcome_unknown(&self) -> bool {
+        self.state == InvoiceState::OutcomeUnknown
+    }
+
     fn get_times(&self) -> TimeBounds {
         TimeBounds { created_at_ms: self.invoice.created_at_ms.0, expires_at_ms: self.invoice.expires_at_ms.0 }
     }

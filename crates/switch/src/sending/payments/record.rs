@@ -369,6 +369,10 @@ impl HistoryEntry for PaymentRecord {
         (self.active().is_none() && !self.is_provisional).then_some(class)
     }
 
+    fn is_outcome_unknown(&self) -> bool {
+        matches!(self.state, PaymentState::OutcomeUnknown)
+    }
+
     fn get_times(&self) -> TimeBounds {
         TimeBounds { created_at_ms: self.created_at.0, expires_at_ms: self.invoice_expiry.0 }
     }
