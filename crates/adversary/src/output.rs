@@ -102,7 +102,7 @@ impl Results {
                 split_by_policy(rows).find(|rows| rows[0].policy == policy).map_or("-".to_owned(), |rows| {
                     let rates =
                         [find_minimum(rows, Row::get_headline_rate), compute_mean(rows, Row::get_headline_rate)];
-                    rates.map(|rate| format!("{:>6}", format_percentage(rate))).join(" /")
+                    rates.map(|rate| format!("{:>6}", format_percentage(rate))).join(" / ")
                 })
             };
             table.push([rows[0].case.name.clone()].into_iter().chain(self.list_policies().map(format_cell)).collect());

@@ -69,8 +69,8 @@ pub enum ForwardError {
     )]
     PrepaymentRequired { offered_msat: Msat, required_msat: Msat, min_prepayment_msat: Msat } = 20,
     #[error(
-        "the HTLC could hold a slot for {hold_ms} ms, and {long_count} of the {limit} slots for holds over \
-         {short_hold_ms} ms are in use"
+        "the HTLC could hold a slot for {hold_ms} ms, and holds over {short_hold_ms} ms have {long_count} slots; \
+         from {limit} on, the reserve admits no more of them"
     )]
     LongHoldLimit { hold_ms: u64, short_hold_ms: u64, long_count: u32, limit: u32, min_prepayment_msat: Msat } = 21,
     #[error("the outgoing peer is stalled or slow, and the sender has asked to avoid such a peer")]

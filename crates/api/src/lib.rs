@@ -1,5 +1,6 @@
 //! The types of a node's HTTP/JSON API. docs/api.md describes the API.
 
+mod dates;
 mod error;
 mod feeds;
 mod forwards;
@@ -16,6 +17,7 @@ mod standby;
 mod trace;
 mod watchtower;
 
+pub use dates::*;
 pub use error::*;
 pub use feeds::*;
 pub use forwards::*;

@@ -149,6 +149,9 @@ pub struct NodeInfo {
     /// HTLCs in the newest proofs of both directions.
     pub pending_htlc_count: usize,
     pub pending_payment_count: usize,
+    /// Null before the first heartbeat.
+    #[serde(default)]
+    pub ledger: Option<LedgerTerms>,
     /// The ledger account at the last heartbeat.
     pub account: Account,
     /// The ledger fees that the account could not cover. The next deposit repays them.
@@ -158,6 +161,15 @@ pub struct NodeInfo {
     /// Null if the node has no standby.
     pub standby: Option<crate::StandbyStatus>,
     pub totals: Totals,
+}
+
+/// The ledger's parameters that concern a node's operator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct LedgerTerms {
+    pub tick_ms: u64,
+    /// The node or a watchtower must answer a force-close within this time.
+    pub dispute_window_ticks: u64,
+    pub transaction_fee_msat: Msat,
 }
 
 /// The operator's limits on the pending HTLCs of one peer, over all its channels.

@@ -2,8 +2,8 @@
 
 use std::io::{self, Write};
 
-use sablewire_api::{ChannelState, ChannelView, Page};
-use sablewire_proto::NodeId;
+use sablewire_api::{ChannelState, ChannelView, Page, format_date};
+use sablewire_proto::{NodeId, Timestamp};
 use sablewire_report::format_table;
 use sablewire_scenario::files::values::escape_control_characters;
 use serde::Serialize;
@@ -16,6 +16,7 @@ use crate::{
 
 /// A heading, and the JSON pointer of its value within a row. Of several pointers separated by `|`, the first
 /// whose value is present applies, unless it is an alias that is empty or could be taken for a node id.
+/// The column with the heading `TIME` shows a timestamp as a date.
 pub type Column = (&'static str, &'static str);
 
 const CHANNEL_COLUMNS: &[Column] = &[
@@ -56,7 +57,11 @@ impl OutputFormat {
         let mut rows = vec![columns.iter().map(|(heading, _)| (*heading).to_owned()).collect()];
         for item in items {
             let item = serde_json::to_value(item)?;
-            let cells = columns.iter().map(|(_, pointer)| format_cell(select_value(&item, pointer)));
+            let cells = columns.iter().map(|(heading, pointer)| {
+                let value = select_value(&item, pointer);
+                let time = value.as_u64().filter(|_| *heading == "TIME").map(Timestamp);
+                time.map_or_else(|| format_cell(value), format_date)
+            });
             rows.push(cells.collect());
         }
         print_rows(&rows)

@@ -2,7 +2,7 @@
 
 use std::time::SystemTime;
 
-use sablewire_api::{DEFAULT_PAGE_LIMIT, ForwardQuery, ForwardStatus, ListQuery, Page, TimeRange};
+use sablewire_api::{DEFAULT_PAGE_LIMIT, ForwardQuery, ForwardStatus, ListQuery, Page, TimeRange, parse_date};
 use sablewire_proto::{Scid, Timestamp};
 use serde::de::DeserializeOwned;
 
@@ -18,10 +18,16 @@ pub struct PageOptions {
 
 #[derive(clap::Args)]
 pub struct TimeOptions {
-    /// Only items from this Unix time in milliseconds on. A forward has the time of its result.
+    /// Only items from this day (UTC) or RFC 3339 time on, such as 2027-01-31. A forward has the time of its result.
+    #[arg(long, value_name = "DATE", value_parser = parse_date, conflicts_with_all = ["start_ms", "last_hours"])]
+    start: Option<Timestamp>,
+    /// Only items before this day or time.
+    #[arg(long, value_name = "DATE", value_parser = parse_date, conflicts_with = "end_ms")]
+    end: Option<Timestamp>,
+    /// Like --start, as a Unix time in milliseconds.
     #[arg(long)]
     start_ms: Option<Timestamp>,
-    /// Only items before this Unix time in milliseconds.
+    /// Like --end, as a Unix time in milliseconds.
     #[arg(long)]
     end_ms: Option<Timestamp>,
     /// Only items of the last HOURS hours.
@@ -33,7 +39,7 @@ impl TimeOptions {
     pub fn to_range(&self) -> TimeRange {
         let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let recent_start = self.last_hours.map(|hours| Timestamp(now_ms.saturating_sub(u64::from(hours) * 3_600_000)));
-        TimeRange { start_ms: self.start_ms.or(recent_start), end_ms: self.end_ms }
+        TimeRange { start_ms: self.start.or(self.start_ms).or(recent_start), end_ms: self.end.or(self.end_ms) }
     }
 }
 
@@ -77,7 +83,8 @@ pub struct ListOptions {
 
 impl ListOptions {
     /// The options that only a list takes.
-    pub const FILTER_IDS: [&str; 6] = ["status", "start_ms", "end_ms", "last_hours", "reverse", "start_index"];
+    pub const FILTER_IDS: [&str; 8] =
+        ["status", "start", "end", "start_ms", "end_ms", "last_hours", "reverse", "start_index"];
 
     pub fn to_query<S>(&self, status: Option<S>) -> ListQuery<S> {
         let (PageOptions { start_index, limit }, TimeRange { start_ms, end_ms }) = (&self.page, self.time.to_range());

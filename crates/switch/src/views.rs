@@ -43,6 +43,7 @@ impl Switch {
             unconfirmed_channel_count: links.filter(|link| !self.is_balance_confirmed(link)).count(),
             pending_htlc_count: counters.clone().map(|counters| counters.pending_count).sum(),
             pending_payment_count: state.payments.active_count(),
+            ledger: self.ledger.terms(),
             account: self.ledger.account(),
             fee_debt_msat: self.ledger.fee_debt(),
             pending_late_settle_msat: counters.map(|counters| counters.late.amount).sum(),

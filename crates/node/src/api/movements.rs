@@ -2,7 +2,7 @@
 
 use std::{io, sync::Arc};
 
-use sablewire_api::{Movement, MovementQuery, Page, escape_formula};
+use sablewire_api::{Movement, MovementQuery, Page, escape_formula, format_date};
 use sablewire_http::ndjson::RETENTION_HEADER;
 use sablewire_switch::MovementReader;
 use tokio::task;
@@ -16,8 +16,8 @@ use super::{
 };
 use crate::history::Omissions;
 
-/// The fields of a `Movement`.
-const HEADER: &str = "index,time_ms,kind,amount_msat,balance_msat,success_fee_msat,upfront_fee_msat,\
+/// The time as a date, and the fields of a `Movement`.
+const HEADER: &str = "time,index,time_ms,kind,amount_msat,balance_msat,success_fee_msat,upfront_fee_msat,\
                       channel_change_msat,scid,node_id,payment_hash,reference\n";
 const CHUNK_ROW_COUNT: usize = 2048;
 
@@ -28,7 +28,7 @@ fn export_csv(reader: &MovementReader, query: &MovementQuery, write_chunk: &Writ
         let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
         for movement in movements.by_ref().take(CHUNK_ROW_COUNT) {
             let reference = movement.reference.as_deref().map(|text| escape_formula(text).into_owned());
-            writer.serialize(Movement { reference, ..movement })?;
+            writer.serialize((format_date(movement.time_ms), Movement { reference, ..movement }))?;
         }
         write_chunk(writer.into_inner().map_err(csv::IntoInnerError::into_error)?)?;
     }

@@ -1,5 +1,7 @@
 //! The books, through the command line.
 
+use sablewire_api::format_date;
+use sablewire_proto::Timestamp;
 use serde_json::{Value, json};
 
 use crate::{network::*, testbed::*};
@@ -57,11 +59,16 @@ fn movements_sum_to_the_funds_through_a_restart_a_close_a_transfer_and_a_restore
     let end_ms = (get_integer(receipt, "/time_ms") + 1).to_string();
     let page = carol.run_json_command(&["listmovements", "--end-ms", &end_ms, "--reverse", "--limit", "1"]);
     assert_eq!(page["items"][0]["balance_msat"], receipt["balance_msat"]);
+    let time = format_date(Timestamp(get_integer(receipt, "/time_ms")));
+    let table = carol.run_command(&["listmovements", "--kind", "receipt", "--start", &time, "--end", "2999-01-01"]);
+    assert!(table.lines().count() == 3 && table.contains(&time), "{table}");
+    assert_eq!(carol.run_command(&["listmovements", "--kind", "receipt", "--end", &time]).lines().count(), 1);
     let export = carol.run_command(&["listmovements", "--csv"]);
     let rows = Vec::from_iter(export.lines());
-    let mut columns = Vec::from_iter(rows[0].split(','));
+    let mut columns = Vec::from_iter(rows[0].strip_prefix("time,").unwrap().split(','));
     columns.sort_unstable();
     assert!(receipt.as_object().unwrap().keys().eq(&columns) && rows.len() == 1 + movements.len(), "{export}");
     let row = rows[1 + get_integer(receipt, "/index") as usize];
+    assert!(row.starts_with(&time), "{row}");
     assert!(row.ends_with(&format!(",0,0,0,,,{},\"'=1+1, \"\"x\"\"\"", invoice.payment_hash)), "{row}");
 }

@@ -12,7 +12,9 @@ use crate::{Switch, channel::Link};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ExitReason {
     /// A service manager must not restart the process, or it would take over at the other one's next restart.
-    #[error("another process is running this node, so this one stops: two copies of one seed must not run")]
+    #[error(
+        "another process is running this node, so this one can only be its standby: any other copy of the seed stops"
+    )]
     Superseded,
     /// The driver starts a new process, which finds its disk stale.
     #[error("channel {0} has a signature of this node that its memory lacks, as after a return to a snapshot")]

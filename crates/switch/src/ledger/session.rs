@@ -3,6 +3,7 @@
 use std::mem::replace;
 
 use rand::Rng;
+use sablewire_api::LedgerTerms;
 use sablewire_proto::{
     Msat,
     ledger::{Account, Acquisition, Heartbeat, LedgerRequest},
@@ -35,7 +36,7 @@ pub(crate) struct LedgerSession {
     phase: Phase,
     account: Account,
     fee_debt: Msat,
-    transaction_fee: Msat,
+    terms: Option<LedgerTerms>,
     registration_fee: Msat,
     is_heartbeat_pending: bool,
     /// A claim has had no effect since the last heartbeat.
@@ -53,7 +54,7 @@ impl LedgerSession {
             phase: Phase::Disconnected,
             account: Account::default(),
             fee_debt: Msat::ZERO,
-            transaction_fee: Msat::ZERO,
+            terms: None,
             registration_fee: Msat::ZERO,
             is_heartbeat_pending: false,
             may_be_silent: false,
@@ -68,8 +69,12 @@ impl LedgerSession {
         self.account
     }
 
+    pub fn terms(&self) -> Option<LedgerTerms> {
+        self.terms
+    }
+
     pub fn transaction_fee(&self) -> Msat {
-        self.transaction_fee
+        self.terms.map_or(Msat::ZERO, |terms| terms.transaction_fee_msat)
     }
 
     pub fn registration_fee(&self) -> Msat {
@@ -183,7 +188,9 @@ impl LedgerSession {
         let max_age_ms = (context.ticks.to_ms(MAX_HEARTBEAT_AGE_TICKS).max(4 * context.config.heartbeat_interval_ms))
             .min(context.ticks.to_ms(heartbeat.dispute_window_ticks) / 2);
         self.fresh_until = requested_at.add_ms(max_age_ms);
-        (self.transaction_fee, self.registration_fee) = (heartbeat.transaction_fee, heartbeat.registration_fee);
+        let Heartbeat { tick_ms, dispute_window_ticks, transaction_fee: transaction_fee_msat, .. } = heartbeat;
+        self.terms = Some(LedgerTerms { tick_ms, dispute_window_ticks, transaction_fee_msat });
+        self.registration_fee = heartbeat.registration_fee;
         context.lease_end = requested_at.add_ms(heartbeat.lease_ms * USABLE_LEASE_PERCENT / 100);
         (self.account, self.fee_debt, self.is_heartbeat_pending) = (heartbeat.account, heartbeat.fee_debt, false);
         self.may_be_silent = false;

@@ -41,7 +41,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
     })?;
     let columns = &[
         ("INDEX", "/index"),
-        ("TIME_MS", "/time_ms"),
+        ("TIME", "/time_ms"),
         ("KIND", "/kind"),
         ("AMOUNT_MSAT", "/amount_msat"),
         ("BALANCE_MSAT", "/balance_msat"),

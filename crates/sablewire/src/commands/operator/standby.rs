@@ -1,4 +1,9 @@
+use std::time::Duration;
+
+use sablewire_api::{StandbyState, StandbyStatus};
+use sablewire_client::Client;
 use sablewire_node::standby::force_promotion;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     failure::CommandResult,
@@ -6,6 +11,9 @@ use crate::{
     output::OutputFormat,
     stderr::print_diagnostic,
 };
+
+const SYNC_TIMEOUT: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Shows and controls the node's standby. `sablewire node --standby` starts one.
 #[derive(clap::Args)]
@@ -18,7 +26,7 @@ pub struct Arguments {
 enum Action {
     /// Shows this member's role, and whether the standby is in sync.
     Status(Request),
-    /// Makes the standby the primary, and the primary the standby.
+    /// Makes the standby the primary, and the primary the standby. Waits up to 5 s until that one is in sync.
     Switchover(Request),
     /// Removes a stopped standby from the node.
     Remove(Request),
@@ -41,14 +49,27 @@ struct Request {
     node: NodeConnection,
 }
 
+/// The former primary starts again as the standby, and does not answer meanwhile.
+async fn switch_over(client: Client) -> anyhow::Result<StandbyStatus> {
+    let mut status = client.switch_over().await?;
+    let wait_until_in_sync = async {
+        while status.state != StandbyState::InSync {
+            sleep(POLL_INTERVAL).await;
+            if let Ok(new_status) = client.get_standby_status().await {
+                status = new_status;
+            }
+        }
+    };
+    _ = timeout(SYNC_TIMEOUT, wait_until_in_sync).await;
+    Ok(status)
+}
+
 pub fn run(arguments: Arguments) -> CommandResult {
     match arguments.action {
         Action::Status(Request { format, node }) => {
             format.print_fields(&node.call_api(async |client| client.pin_member().get_standby_status().await)?)
         }
-        Action::Switchover(Request { format, node }) => {
-            format.print_fields(&node.call_api(async |client| client.switch_over().await)?)
-        }
+        Action::Switchover(Request { format, node }) => format.print_fields(&node.call_api(switch_over)?),
         Action::Remove(Request { format, node }) => {
             format.print_fields(&node.call_api(async |client| client.remove_standby().await)?)
         }

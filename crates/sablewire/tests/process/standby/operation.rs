@@ -70,7 +70,7 @@ fn switchover_fails_no_payment_that_has_a_single_attempt() {
         let switchovers = scope.spawn(|| {
             for _ in 0..4 {
                 // The command finds the primary from either member.
-                standby.run_command(&["standby", "switchover"]);
+                assert_eq!(standby.run_json_command(&["standby", "switchover"])["state"], "in_sync");
                 std::mem::swap(primary, standby);
                 primary.wait_for_role("primary", "in_sync");
             }
