@@ -38,7 +38,7 @@ use crate::{
     config::NodeConfig,
     connection::Network,
     driver::{
-        DataFiles, DelayQueue, Driver, DriverHandle, HostLog, MAX_ONION_WORKER_COUNT, Pacer, ResumeTime, Storage,
+        DataFiles, DelayQueue, Driver, DriverHandle, HostLog, MAX_PAYMENT_WORKER_COUNT, Pacer, ResumeTime, Storage,
         WorkerDemand,
     },
     environment::create_environment,
@@ -64,7 +64,7 @@ const MAX_BLOCKING_THREAD_COUNT: usize = 2 * MAX_DOWNLOAD_COUNT
     + MAX_HISTORY_QUERY_COUNT
     + 3 * MAX_LOOKUP_COUNT
     + Switch::MAX_ARCHIVE_JOB_COUNT
-    + MAX_ONION_WORKER_COUNT
+    + MAX_PAYMENT_WORKER_COUNT
     + 1;
 
 /// A node whose input files have been read and validated.

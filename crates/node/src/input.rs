@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_host::HostRoute;
 use sablewire_ledger_client::ClientEvent;
 use sablewire_proto::{NodeId, ledger::NodeGrant, proof::Signed};
-use sablewire_switch::{OnionJobOutcome, VerifiedMessage};
+use sablewire_switch::{PaymentJobOutcome, VerifiedMessage};
 use sablewire_transport::Connection;
 use tokio::{sync::OwnedSemaphorePermit, time::Instant};
 
@@ -41,7 +41,7 @@ pub enum Input {
         is_unreachable: bool,
     },
     /// It does not wait behind the API calls that caused it.
-    Onions(OnionJobOutcome),
+    PaymentJob(PaymentJobOutcome),
     Graph(Box<sablewire_graph::GraphChange>),
     Ledger(Box<ClientEvent>),
 }

@@ -2,6 +2,7 @@
 
 mod cache;
 mod cost;
+mod deferral;
 mod exact_search;
 mod fast_search;
 mod fee_bound;
@@ -23,9 +24,10 @@ mod route;
 mod router;
 mod scorer;
 mod search;
-mod search_ahead;
+mod search_job;
 mod split_budget;
 
+pub use deferral::SearchLog;
 pub use graph::{Graph, GraphOrigin};
 pub use knowledge::AttemptOutcome;
 pub use latency::AttemptTiming;
@@ -34,5 +36,5 @@ pub use parts::{MAX_PART_COUNT, PaymentPlan, is_evidently_likely};
 pub use prepayments::Prepayments;
 pub use query::{AttemptKind, ExpiryLimits, Limit, RouteQuery};
 pub use route::{HtlcTerms, RouteHop};
-pub use router::Router;
-pub use search_ahead::{PathSearch, ProposedPath};
+pub use router::{Router, SearchCounts};
+pub use search_job::{FirstHop, RouterCopy};

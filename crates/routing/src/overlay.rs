@@ -165,7 +165,7 @@ impl GraphOverlay {
         })
     }
 
-    pub(crate) fn node_count(&self) -> u32 {
+    pub fn node_count(&self) -> u32 {
         self.base.node_count() + self.added_nodes.len() as u32
     }
 

@@ -62,6 +62,11 @@ pub fn is_evidently_likely(route: &[RouteHop]) -> bool {
     route[1..].iter().all(|hop| hop.htlc.amount.0 <= hop.policy.max_in_flight_msat.0 / NEGLIGIBLE_SHARE_DIVISOR)
 }
 
+/// Returns whether `plan_parts` would return `route` without computing a flow.
+pub(crate) fn is_likely(scorer: &EdgeScorer, route: &Result<Vec<RouteHop>, Limit>) -> bool {
+    route.as_ref().is_ok_and(|route| rate_plan(scorer, vec![route.clone()]).is_likely)
+}
+
 /// Returns `route` alone if it is likely to succeed, and otherwise the cheapest plan of at most `max_part_count` routes.
 pub(crate) fn plan_parts(
     scorer: &EdgeScorer,

@@ -21,6 +21,8 @@ pub struct RouteQuery<'a> {
     pub expiry: ExpiryLimits,
     pub excluded_channels: &'a [Scid],
     pub kind: AttemptKind,
+    /// `get_spendable_balance` includes channels that it does not include in the other queries of `source`.
+    pub has_extra_first_hops: bool,
     /// Returns what `source` can spend on one of its channels, or `None` if the channel is unusable.
     pub get_spendable_balance: &'a dyn Fn(Scid) -> Option<Msat>,
     /// Returns the round trip that `source` expects on one of its channels.
@@ -109,6 +111,7 @@ impl RouteQuery<'_> {
             expiry: ExpiryLimits { final_ticks: 1, min_final_ticks: 1, max_ticks: MAX_EXPIRY_TICKS },
             excluded_channels: &[],
             kind: AttemptKind::Single,
+            has_extra_first_hops: false,
             get_spendable_balance: &|_| Some(Msat(u64::MAX)),
             get_round_trip_ms: &|_| 0,
         }

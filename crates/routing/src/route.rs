@@ -3,7 +3,7 @@
 use sablewire_proto::{MAX_EXPIRY_TICKS, Msat, NodeId, OnionKey, Scid, graph::ChannelPolicy};
 
 use crate::{
-    graph::Edge,
+    graph::{Edge, find_edge_index},
     overlay::GraphOverlay,
     query::{Limit, RouteQuery},
 };
@@ -64,6 +64,22 @@ pub(crate) fn price_path(graph: &GraphOverlay, query: &RouteQuery, path: &Path) 
     }
     route.reverse();
     Some(route)
+}
+
+/// Returns the nodes and the edges of `route` from `source`, or `None` if `graph` lacks one of its channels.
+pub(crate) fn trace_route<'a>(
+    graph: &'a GraphOverlay,
+    source: u32,
+    route: &[RouteHop],
+) -> Option<(Vec<u32>, Path<'a>)> {
+    let (mut payer, mut path) = (source, Path::with_capacity(route.len()));
+    for hop in route {
+        let adjacency = graph.get_adjacency(payer);
+        let index = find_edge_index(adjacency.edges, hop.scid).ok()?;
+        payer = Some(adjacency.outgoing[index].neighbor).filter(|payee| graph.get_keys(*payee).0 == hop.payee)?;
+        path.push((&adjacency.edges[index], payer));
+    }
+    Some((std::iter::once(source).chain(path.iter().map(|(_, payee)| *payee)).collect(), path))
 }
 
 /// Prices a path that is not empty. The error is the first limit that it violates.

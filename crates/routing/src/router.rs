@@ -6,52 +6,59 @@ use sablewire_proto::{Msat, NodeId, Scid, Timestamp, graph::GraphUpdate};
 
 use crate::{
     cache::RouteCache,
+    deferral::{Operation, SearchLog},
     graph::{Edge, Graph},
     knowledge::{AttemptOutcome, Hop, HopResult, Knowledge},
     latency::AttemptTiming,
     overlay::GraphOverlay,
-    parts::{PaymentPlan, plan_parts},
-    probes::{ProbeBudget, justifies_probe},
+    parts::{PaymentPlan, is_likely, plan_parts},
+    probes::ProbeBudget,
     query::{AttemptKind, Limit, RouteQuery},
     route::{HtlcTerms, Path, RouteHop, check_path, price_path},
     scorer::EdgeScorer,
-    search::{CheapestPath, enforce_limits, find_cheapest_path},
-    search_ahead::SearchAhead,
+    search::{ExactSearchUse, search_route},
+    search_job::CopyCache,
     split_budget::SplitBudget,
 };
 
 pub struct Router {
     pub graph: GraphOverlay,
     pub(crate) knowledge: Knowledge,
-    pub(crate) cache: RouteCache,
-    pub(crate) probe_budget: ProbeBudget,
-    pub(crate) search_ahead: SearchAhead,
+    cache: RouteCache,
+    probe_budget: ProbeBudget,
+    pub(crate) search_log: Option<SearchLog>,
+    pub(crate) copy_cache: CopyCache,
+    search_counts: SearchCounts,
     split_budget: Cell<SplitBudget>,
+}
+
+/// The searches that a router has run or deferred.
+#[derive(Clone, Copy, Default)]
+pub struct SearchCounts {
+    pub fast: u32,
+    /// Exact searches and splits. A deferred search that turns out to be exact counts as fast.
+    pub slow: u32,
 }
 
 impl Router {
     pub fn new(graph: Arc<Graph>) -> Self {
-        let (knowledge, cache, probe_budget, search_ahead, split_budget) = Default::default();
-        Self { graph: GraphOverlay::new(graph), knowledge, cache, probe_budget, search_ahead, split_budget }
+        Self::with_knowledge(GraphOverlay::new(graph), Knowledge::default())
     }
 
     /// Returns a router with the same graph and knowledge, for a search on another thread. It shares the graph's bulk.
     pub fn copy_without_cache(&self) -> Self {
-        let (cache, probe_budget, search_ahead, split_budget) = Default::default();
-        Self {
-            graph: self.graph.clone(),
-            knowledge: self.knowledge.clone(),
-            cache,
-            probe_budget,
-            search_ahead,
-            split_budget,
-        }
+        Self::with_knowledge(self.graph.clone(), self.knowledge.clone())
+    }
+
+    fn with_knowledge(graph: GraphOverlay, knowledge: Knowledge) -> Self {
+        let (cache, probe_budget, search_log, copy_cache, search_counts, split_budget) = Default::default();
+        Self { graph, knowledge, cache, probe_budget, search_log, copy_cache, search_counts, split_budget }
     }
 
     /// Continues with `graph`, and keeps what attempts have shown about the nodes that it has.
     pub fn replace_graph(&mut self, graph: GraphOverlay) {
         self.knowledge = take(&mut self.knowledge).remap_nodes(&self.graph, &graph);
-        (self.graph, self.cache, self.search_ahead) = (graph, RouteCache::default(), SearchAhead::default());
+        (self.graph, self.cache, self.copy_cache) = (graph, RouteCache::default(), CopyCache::default());
     }
 
     /// Changes the graph. A channel with a new capacity has been spliced, so its learned bounds no longer hold.
@@ -70,44 +77,47 @@ impl Router {
 
     /// Returns a route of low cost that meets every limit of `query` and repeats no node.
     pub fn find_route(&mut self, query: &RouteQuery) -> Result<Vec<RouteHop>, Limit> {
-        let Self { graph, knowledge, cache, probe_budget, search_ahead, .. } = self;
+        let Self { graph, knowledge, cache, probe_budget, search_log, copy_cache, search_counts, .. } = self;
         knowledge.remove_expired(query.now);
         cache.remove_expired(query.now, graph.revision);
         let scorer = EdgeScorer::new(graph, knowledge, query)?;
-        let is_cacheable = query.is_cacheable();
-        let may_probe = query.kind == AttemptKind::First && probe_budget.count_attempt(query.now);
-        let proposed_path = search_ahead.take_path(&scorer).filter(|_| is_cacheable);
-        let cached_path = if is_cacheable && proposed_path.is_none() { cache.find_path(&scorer) } else { None };
-        if let Some(route) = cached_path.and_then(|path| check_path(graph, query, &path).ok()) {
-            return Ok(route);
-        }
-        let mut find_route = |cheapest_path: Option<_>| {
-            let Some(CheapestPath { nodes, path, cost }) = cheapest_path else { return enforce_limits(&scorer, None) };
-            if is_cacheable {
-                cache.insert_path(&scorer, nodes, cost);
+        let answer = search_log.as_ref().and_then(|log| log.find_route(&scorer));
+        copy_cache.is_outdated |= matches!(answer, Some(None));
+        let found = if let Some(Some(result)) = answer {
+            result?
+        } else {
+            let may_probe = query.kind == AttemptKind::First
+                && match search_log.as_ref().is_some_and(SearchLog::has_answers) {
+                    true => probe_budget.has_probe(),
+                    false => probe_budget.count_attempt(query.now),
+                };
+            let cached_path = query.is_cacheable().then(|| cache.find_path(&scorer)).flatten();
+            if let Some(route) = cached_path.and_then(|path| check_path(graph, query, &path).ok()) {
+                return Ok(route);
             }
-            enforce_limits(&scorer, Some(path))
+            search_counts.fast += 1;
+            if search_log.as_mut().is_some_and(|log| log.defer_search(&scorer, Operation::Route { may_probe })) {
+                return Err(Limit::Connectivity);
+            }
+            let mut exact_search = ExactSearchUse { is_allowed: true, is_needed: false };
+            let result = search_route(&scorer, may_probe, &mut exact_search);
+            search_counts.slow += u32::from(exact_search.is_needed);
+            result?
         };
-        if proposed_path.is_some() {
-            return find_route(proposed_path);
+        if let Some(probe) = found.probe.filter(|_| probe_budget.has_probe()) {
+            probe_budget.spend_probe();
+            cache.remove_paths(&scorer);
+            return Ok(probe);
         }
-        if !may_probe || knowledge.liquidity.is_empty() {
-            return find_route(find_cheapest_path(&scorer));
+        if let Some((nodes, cost)) = found.cheapest_nodes.zip(found.cost).filter(|_| query.is_cacheable()) {
+            cache.insert_path(&scorer, nodes, cost);
         }
-        match find_cheapest_path(&scorer.ignore_stale_failures()) {
-            Some(probe) if probe.is_probe(knowledge, query.now) => {
-                let route = find_route(find_cheapest_path(&scorer))?;
-                let Ok(probe) = check_path(graph, query, &probe.path) else { return Ok(route) };
-                let saving = route[0].htlc.amount.saturating_sub(probe[0].htlc.amount);
-                if probe.len() >= route.len() && !justifies_probe(saving, probe[0].htlc.upfront_fee) {
-                    return Ok(route);
-                }
-                probe_budget.spend_probe();
-                cache.remove_paths(&scorer);
-                Ok(probe)
-            }
-            cheapest_path => find_route(cheapest_path),
-        }
+        Ok(found.route)
+    }
+
+    /// Returns the searches since the last call.
+    pub fn take_search_counts(&mut self) -> SearchCounts {
+        take(&mut self.search_counts)
     }
 
     /// Returns the route of `find_route` if it is likely to succeed. Otherwise it may split the amount over at most
@@ -117,17 +127,30 @@ impl Router {
     /// need not be excluded, because a smaller part may pass.
     pub fn plan_payment(&mut self, query: &RouteQuery, max_part_count: usize) -> Result<PaymentPlan, Limit> {
         let route = self.find_route(query);
-        plan_parts(&EdgeScorer::new(&self.graph, &self.knowledge, query)?, route, max_part_count, &Cell::default())
+        self.split_budget.take();
+        self.split_payment(query, route, max_part_count)
     }
 
     /// As [`Self::plan_payment`], for the `route` that `find_route` has returned. It returns `route` once recent splits have taken too much time.
     pub fn split_payment(
-        &self,
+        &mut self,
         query: &RouteQuery,
         route: Result<Vec<RouteHop>, Limit>,
         max_part_count: usize,
     ) -> Result<PaymentPlan, Limit> {
-        plan_parts(&EdgeScorer::new(&self.graph, &self.knowledge, query)?, route, max_part_count, &self.split_budget)
+        let scorer = EdgeScorer::new(&self.graph, &self.knowledge, query)?;
+        if let Some(result) = self.search_log.as_ref().and_then(|log| log.find_split(query)) {
+            return result.clone();
+        }
+        let needs_flow = max_part_count > 1 && !is_likely(&scorer, &route);
+        self.search_counts.slow += u32::from(needs_flow);
+        let is_deferred = needs_flow
+            && (self.search_log.as_mut()).is_some_and(|log| {
+                log.defer_search(&scorer, Operation::Split { route: route.clone(), max_part_count })
+            });
+        // A split may use a channel that has just failed, so it must know of that failure.
+        self.copy_cache.is_outdated |= is_deferred;
+        plan_parts(&scorer, route, if is_deferred { 1 } else { max_part_count }, &self.split_budget)
     }
 
     /// Chooses a channel for each step from `query.source` through `nodes`. Among parallel channels it prefers one that

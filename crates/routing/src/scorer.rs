@@ -35,7 +35,7 @@ pub(crate) struct EdgeScorer<'a> {
     pub endpoints: [u32; 2],
     pub model: CostModel,
     pub filter: AmountFilter,
-    knowledge: &'a Knowledge,
+    pub knowledge: &'a Knowledge,
     failure_view: FailureView,
     enforces_balance: bool,
     /// Excluded as the query's are, but without having failed.

@@ -94,12 +94,7 @@ impl Api {
             InvoiceSource::Fields(invoice) => invoice,
         };
         self.require_confirmed_tokens()?;
-        let reply = self
-            .watch_payment(wait, |driver| {
-                driver.record_payment();
-                Ok(driver.switch.send_payment(invoice, request.options)?)
-            })
-            .await;
+        let reply = self.watch_payment(wait, |driver| Ok(driver.switch.send_payment(invoice, request.options)?)).await;
         Ok(async move { DriverHandle::receive_reply(reply).await? })
     }
 

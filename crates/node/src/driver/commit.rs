@@ -14,7 +14,7 @@ impl Driver {
         if !self.storage.is_log_full() {
             let Commit { record, sequence } = self.switch.commit(!self.replies.is_empty() || !self.readers.is_empty());
             let (exit_reason, has_record) = (self.switch.get_exit_reason(), record.is_some());
-            self.onion_workers.start_jobs(&mut self.switch);
+            self.payment_workers.start_jobs(&mut self.switch);
             if let Some(record) = record {
                 if has_outputs && self.storage.is_blocking() && !self.pacer.is_active() {
                     // Connection tasks on this thread relay the fulfills before the write blocks it.

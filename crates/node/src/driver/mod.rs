@@ -8,9 +8,9 @@ mod handle;
 mod host_log;
 mod hosted_peers;
 mod load;
-mod onion_workers;
 mod outputs;
 mod pacing;
+mod payment_workers;
 mod peers;
 mod receipts;
 mod scaling;
@@ -29,8 +29,8 @@ use foldhash::HashMap;
 use futures_util::FutureExt;
 pub use handle::{Call, DriverHandle};
 pub use host_log::HostLog;
-pub use onion_workers::MAX_ONION_WORKER_COUNT;
 pub use pacing::{Pacer, ResumeTime};
+pub use payment_workers::MAX_PAYMENT_WORKER_COUNT;
 use sablewire_api::ChannelState;
 use sablewire_graph::{GraphChange, GraphClient};
 use sablewire_ledger_client::{ClientEvent, LedgerClient};
@@ -40,7 +40,7 @@ use sablewire_proto::{
     ledger::{LedgerEvent, LedgerRequest, StandbyRequest},
 };
 use sablewire_store::StoreError;
-use sablewire_switch::{ExitReason, Sequence, Switch};
+use sablewire_switch::{ExitReason, JobMode, Sequence, Switch};
 pub use scaling::WorkerDemand;
 pub use storage::{DataFiles, Storage};
 use tokio::{
@@ -54,8 +54,8 @@ use self::{
     handle::Reply,
     hosted_peers::HostedPeers,
     load::LoadEstimator,
-    onion_workers::OnionWorkers,
     outputs::PaymentWaiter,
+    payment_workers::PaymentWorkers,
     peers::PeerTable,
     receipts::ReceiptWaiters,
     sources::{ClientSource, QueueSource, WakeSet},
@@ -84,7 +84,7 @@ pub struct Driver {
     /// The outputs of the records through this one have been dispatched.
     dispatched_sequence: Sequence,
     results: ResultWriter,
-    onion_workers: OnionWorkers,
+    payment_workers: PaymentWorkers,
     pub worker_demand: WorkerDemand,
     clock: Clock,
     network: Arc<Network>,
@@ -116,7 +116,7 @@ pub struct Driver {
 
 impl Driver {
     pub fn new(
-        switch: Switch,
+        mut switch: Switch,
         storage: Storage,
         results: ResultWriter,
         clock: Clock,
@@ -127,6 +127,7 @@ impl Driver {
         if let Some(statement) = switch.get_ledger_checkpoint() {
             ledger.restore_statement(statement.clone());
         }
+        switch.set_job_mode(JobMode::UnderLoad);
         let wake_set = Arc::default();
         Self {
             switch,
@@ -138,7 +139,7 @@ impl Driver {
             dispatched_sequence: Sequence::default(),
             committed_replies: VecDeque::new(),
             readers: Vec::new(),
-            onion_workers: OnionWorkers::new(network.inputs.clone()),
+            payment_workers: PaymentWorkers::new(network.inputs.clone()),
             worker_demand: WorkerDemand::default(),
             results,
             tracer: Tracer::new(network.trace_interval),
@@ -222,6 +223,7 @@ impl Driver {
                 batch.push(Input::Ledger(Box::new(event)));
             }
             batch.extend(std::iter::from_fn(|| inputs.try_receive()).take(MAX_INPUT_COUNT));
+            let has_first_call = first_call.is_some();
             let ready_calls = first_call.take().into_iter().chain(std::iter::from_fn(|| calls.try_receive()));
             // Each heartbeat or reconnection does this, which is often enough.
             if matches!(batch.first(), Some(Input::Ledger(_))) {
@@ -233,7 +235,7 @@ impl Driver {
             self.receive_hosted_messages(&mut batch)?;
             self.delays.exchange_inputs(&mut batch, &self.clock);
             let input_count = batch.len();
-            let call_count = if self.switch.has_waiting_payments() { MAX_QUEUED_CALL_COUNT } else { MAX_CALL_COUNT };
+            let call_count = self.compute_call_limit(&batch).max(has_first_call.into());
             self.handle_batch(&mut batch, ready_calls.take(call_count));
             loop {
                 if let Some(reason) = self.commit_batch().await? {
@@ -274,7 +276,7 @@ impl Driver {
                 }
                 result = self.storage.wait_for_progress() => result?,
                 Some(input) = inputs.receive() => first_input = Some(input),
-                Some(call) = calls.receive() => first_call = Some(call),
+                Some(call) = calls.receive(), if !self.switch.has_job_backlog() => first_call = Some(call),
                 result = self.clock.wait_for_deadline() => result?,
                 () = std::future::ready(()), if self.hosted.has_shared_batch() => {}
             }
@@ -283,6 +285,17 @@ impl Driver {
                 task::yield_now().await;
                 task::yield_now().await;
             }
+        }
+    }
+
+    /// While the payment jobs are behind, the calls wait. Each job still admits one, so that retries cannot starve them.
+    fn compute_call_limit(&self, batch: &[Input]) -> usize {
+        if self.switch.has_job_backlog() {
+            batch.iter().filter(|input| matches!(input, Input::PaymentJob(_))).count()
+        } else if self.switch.has_waiting_payments() {
+            MAX_QUEUED_CALL_COUNT
+        } else {
+            MAX_CALL_COUNT
         }
     }
 
@@ -358,7 +371,7 @@ impl Driver {
     fn handle_input(&mut self, input: Input) {
         match input {
             Input::DialEnded { peer, is_unreachable } => self.end_dial(peer, is_unreachable),
-            Input::Onions(outcome) => self.finish_onion_job(outcome),
+            Input::PaymentJob(outcome) => self.payment_workers.finish_job(&mut self.switch, outcome),
             Input::Graph(change) => self.apply_graph_change(*change),
             _ if self.network.is_isolated() => {}
             Input::PeerConnected(candidate) => self.adopt_connection(candidate),

@@ -85,38 +85,3 @@ fn replaced_graph_keeps_the_failures_under_new_node_indices() {
     let query = RouteQuery { now: Timestamp(60_000), ..build_query(5, 8) };
     assert_eq!(find_scids(&mut router, &query).unwrap(), [3, 4]);
 }
-
-/// The search has seen only the dearer first hop, so a route over it shows that the proposal was used.
-#[test]
-fn proposed_path_is_used_unless_the_router_has_learned_against_it() {
-    type Change = fn(&mut Router);
-    let cases: [(&str, Change, [u64; 2]); 5] = [
-        ("unchanged", |_| {}, [3, 4]),
-        (
-            "one more attempt",
-            |router| router.start_attempt(Timestamp(0), 1, NodeId([0; 32]), &[(Scid(3), NodeId([2; 32]))], Msat(1)),
-            [3, 4],
-        ),
-        ("congested", |router| router.penalize_pair(Timestamp(0), &NodeId([2; 32]), &NodeId([3; 32])), [1, 2]),
-        ("updated", |router| router.apply_update(GraphUpdate::UpsertChannel(build_channel(9, [1, 2], [0; 2]))), [1, 2]),
-        ("replaced", |router| router.replace_graph(GraphOverlay::new(Arc::new(build_diamond()))), [1, 2]),
-    ];
-    for (case_name, apply_change, expected) in cases {
-        let mut router = Router::new(Arc::new(build_diamond()));
-        let get_spendable_balance = &|scid: Scid| (scid.0 == 3).then_some(Msat(1000));
-        let search = router.prepare_search(&RouteQuery { get_spendable_balance, ..build_query(0, 3) }).unwrap();
-        let path = std::thread::spawn(|| search.run()).join().unwrap();
-        apply_change(&mut router);
-        router.propose_path(path);
-        assert_eq!(find_scids(&mut router, &build_query(0, 3)).unwrap(), expected, "{case_name}");
-        assert!(router.prepare_search(&build_query(0, 3)).is_none(), "{case_name}: the path is cached");
-    }
-}
-
-#[test]
-fn proposed_path_serves_no_other_receiver() {
-    let mut router = Router::new(Arc::new(build_diamond()));
-    let path = router.prepare_search(&build_query(0, 3)).unwrap().run();
-    router.propose_path(path);
-    assert_eq!(find_scids(&mut router, &build_query(0, 2)).unwrap(), [3]);
-}

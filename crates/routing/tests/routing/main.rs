@@ -1,6 +1,7 @@
 //! Pathfinding against a brute-force reference, and the graph's file and overlay.
 
 mod cache;
+mod deferral;
 mod latency;
 mod limits;
 mod liquidity;

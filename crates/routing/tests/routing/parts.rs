@@ -202,8 +202,8 @@ fn fruitless_searches_use_up_the_budget_for_splits_until_it_has_grown_again() {
     let (wide, narrow) = (build_policy(1 << 30, 0), build_policy(100_000_000, 10));
     let mut channels = vec![([0, 1], wide), ([1, 3], narrow), ([0, 2], wide), ([2, 3], narrow)];
     channels.extend((2..100).map(|index| ([2 * index, 2 * index + 1], wide)));
-    let router = build_router(&channels);
-    let has_split = |amount, now| {
+    let mut router = build_router(&channels);
+    let mut has_split = |amount, now| {
         let query = RouteQuery { amount: Msat(amount), now: Timestamp(now), ..build_query(0, 3) };
         router.split_payment(&query, Err(Limit::ChannelMaximum), MAX_PART_COUNT).is_ok()
     };

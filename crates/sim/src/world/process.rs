@@ -7,7 +7,7 @@ use sablewire_archive::MemoryDirectory;
 use sablewire_proto::Timestamp;
 use sablewire_scenario::NodeIndex;
 use sablewire_store::{StoreError, Wal};
-use sablewire_switch::{Entropy, Environment, Output, Switch, Time, config::Identity};
+use sablewire_switch::{Entropy, Environment, JobMode, Output, Switch, Time, config::Identity};
 
 use super::{Host, HostId, US_PER_MS, World, log::PendingWrites, results::ResultWriter};
 use crate::SimulatedDisk;
@@ -169,13 +169,13 @@ impl World {
         let replay_batches = self.get_host(host).replay_batches.clone();
         let (environment, machine) = (self.build_environment(host), self.get_machine(host));
         let (time, disk_state, clock) = (machine.read_time(self.now_us), machine.host.disk_state, machine.clock);
-        let has_onion_jobs = self.config.onion_job_delay_us.is_some();
+        let job_mode = if self.config.onion_job_delay_us.is_some() { JobMode::Always } else { JobMode::Never };
         let recover_switch = move |results: &ResultWriter| {
             let environment = Environment { result_directory: results.directory.clone(), ..environment.clone() };
             let mut switch =
                 Switch::recover(environment, time, disk_state, stored.snapshot.as_deref(), &stored.records)
                     .unwrap_or_else(|error| panic!("node {host} cannot load its stored state: {error}"));
-            switch.enable_onion_jobs(has_onion_jobs);
+            switch.set_job_mode(job_mode);
             replay_batches.iter().for_each(|batch| switch.restore_replay_batch(batch).expect("the batch is intact"));
             switch
         };

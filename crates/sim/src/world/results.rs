@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use sablewire_archive::{Job, MemoryDirectory};
-use sablewire_switch::{ArchiveId, Commit, OnionJob, Switch};
+use sablewire_switch::{ArchiveId, Commit, JobKind, PaymentJob, Switch};
 
 pub(super) struct ResultWriter {
     pub directory: Arc<MemoryDirectory>,
     jobs: Vec<(ArchiveId, Job)>,
-    onion_jobs: Vec<OnionJob>,
+    onion_jobs: Vec<PaymentJob>,
 }
 
 impl ResultWriter {
@@ -25,10 +25,12 @@ impl ResultWriter {
             self.directory.set_full(is_disk_full);
             switch.finish_archive_job(id, job.run());
         }
-        self.onion_jobs.drain(..).rev().for_each(|job| switch.finish_onion_job(job.run()));
+        self.onion_jobs.drain(..).rev().for_each(|job| switch.finish_payment_job(job.run()));
         let commit = switch.commit(is_forced);
         self.jobs.extend(std::iter::from_fn(|| switch.start_archive_job()));
-        self.onion_jobs.extend(std::iter::from_fn(|| switch.start_onion_job(2)));
+        for kind in [JobKind::Fast, JobKind::Slow] {
+            self.onion_jobs.extend(std::iter::from_fn(|| switch.start_payment_job(kind, 2)));
+        }
         commit
     }
 }

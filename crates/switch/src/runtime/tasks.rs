@@ -36,6 +36,7 @@ impl Switch {
                 Task::IncompleteSet { index } => self.fail_incomplete_set(index),
                 Task::Payment { index } => self.advance_payment(index),
                 Task::SendWindow => state.payments.wake_window_waiters(context),
+                Task::DelayedPayments => state.payments.wake_delayed_payments(context),
                 Task::Heartbeat => self.ledger.request_heartbeat(context),
                 Task::QueryDetached(scid) => self.query_detached_htlcs(scid),
                 Task::Submission { nonce } => self.submissions.send_transaction(context, nonce),

@@ -22,6 +22,7 @@ pub(crate) enum Task {
     IncompleteSet { index: u64 },
     Payment { index: u64 },
     SendWindow,
+    DelayedPayments,
     Heartbeat,
     QueryDetached(Scid),
     Submission { nonce: u64 },

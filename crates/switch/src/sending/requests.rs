@@ -1,5 +1,7 @@
 //! Accepts the node's own payments, and starts their attempts.
 
+use std::mem::take;
+
 use sablewire_api::{CommandError, ForwardError, PaymentOptions, PaymentView};
 use sablewire_proto::{
     Scid, Tick, Timestamp,
@@ -11,7 +13,7 @@ use sablewire_proto::{
 use crate::{
     Switch,
     runtime::{Deadline, NodeTime, Task},
-    sending::{PlannedAttempt, onion_jobs::OnionWork, validate_request},
+    sending::{PlannedAttempt, jobs::AttemptProgress, validate_request},
 };
 
 /// How often a payment from before the start, or one in a drain, checks whether it can continue.
@@ -62,11 +64,8 @@ impl Switch {
     /// Starts the next attempt of the payment `index`, if it has none.
     pub(crate) fn advance_payment(&mut self, index: u64) {
         if !self.deferred_attempts.contains(index) && self.check_payment_readiness(index) {
-            if !self.deferred_attempts.has_room() {
-                self.start_next_attempt(index, OnionWork::Immediate);
-            } else if !self.defer_search(index) {
-                self.start_next_attempt(index, OnionWork::Deferred);
-            }
+            let progress = self.choose_jobs();
+            self.start_next_attempt(index, progress);
         }
     }
 
@@ -101,23 +100,37 @@ impl Switch {
         false
     }
 
-    pub(super) fn start_next_attempt(&mut self, index: u64, onion_work: OnionWork) {
+    /// With `progress`, it leaves the searches to jobs, and the onion too unless the payment is the leg of a swap.
+    pub(super) fn start_next_attempt(&mut self, index: u64, mut progress: Option<AttemptProgress>) {
+        if let Some(progress) = progress.as_mut().filter(|_| self.defers_searches()) {
+            self.router.set_search_log(take(&mut progress.searches));
+        }
         let Self { context, state, router, .. } = self;
         if state.recovery.unwitnessed_scids().is_empty() {
             state.payments.confirm_reservation(index);
         }
-        let lost_period = state.recovery.lost_period();
-        let Some(plan) = state.payments.plan_attempt(context, lost_period, index, &state.links, router) else {
-            return self.send_parts(index);
-        };
-        if let OnionWork::AfterRefusal { hops, refusal: (scid, error) } = &onion_work
-            && *hops == plan.list_hops()
-        {
-            return self.refuse_attempt(index, *scid, error);
+        let plan = state.payments.plan_attempt(context, state.recovery.lost_period(), index, &state.links, router);
+        if plan.is_none() {
+            self.send_parts(index);
         }
-        if matches!(onion_work, OnionWork::Deferred) && state.payments.awaits_attempt(index, LockKind::Attempt) {
-            router.start_attempt(Timestamp(context.now().0), index, context.node_id, &plan.list_hops(), plan.amount());
-            return self.deferred_attempts.push(index, context.now(), plan);
+        let Self { context, state, router, deferred_attempts, .. } = self;
+        let searches = router.take_search_log();
+        let Some(plan) = plan else {
+            if let Some((mut progress, searches)) = progress.zip(searches) {
+                progress.searches = searches;
+                deferred_attempts.push_search(index, context.now(), progress);
+            }
+            return;
+        };
+        if let Some(progress) = progress {
+            let hops = plan.list_hops();
+            if let Some(refusal) = progress.refusal.as_ref().filter(|refusal| refusal.hops == hops) {
+                return self.refuse_attempt(index, refusal.scid, &refusal.error);
+            }
+            if state.payments.awaits_attempt(index, LockKind::Attempt) {
+                router.start_attempt(Timestamp(context.now().0), index, context.node_id, &hops, plan.amount());
+                return deferred_attempts.push_onion(index, context.now(), plan, &progress);
+            }
         }
         let onion = OnionPacket::build_batch(&*context.keyring, &[plan.to_onion_request()]).remove(0);
         if let Err((scid, error)) = self.offer_attempt(index, plan, onion) {
@@ -149,7 +162,7 @@ impl Switch {
         Ok(())
     }
 
-    fn refuse_attempt(&mut self, index: u64, scid: Scid, error: &ForwardError) {
+    pub(super) fn refuse_attempt(&mut self, index: u64, scid: Scid, error: &ForwardError) {
         let Self { context, state, .. } = self;
         state.payments.refuse_attempt(context, state.recovery.lost_period(), index, scid, error);
     }

@@ -28,6 +28,8 @@ pub(super) enum Step {
     Attempt,
     /// The next attempt has parts, on these routes.
     Split(Vec<Vec<RouteHop>>),
+    /// The router has deferred a search to a job.
+    AwaitSearch,
     RefreshGraph,
     /// The only route is about to become usable.
     Delay {
@@ -82,6 +84,17 @@ impl PlannedAttempt {
     }
 }
 
+/// Fails if the router has deferred a search, or has skipped one without which the payment has no route.
+fn check_deferral(router: &Router, has_route: bool) -> Result<(), Step> {
+    if router.has_pending_search() {
+        Err(Step::AwaitSearch)
+    } else if router.has_skipped_search() && !has_route {
+        Err(Step::Fail(FailureCode::NodeOverloaded.as_str()))
+    } else {
+        Ok(())
+    }
+}
+
 impl ActivePayment {
     /// Returns the route of a new attempt, whose fees are at most `fee_budget`.
     pub(super) fn plan_route(
@@ -102,14 +115,15 @@ impl ActivePayment {
         }
         let attempt_secret = AttemptSecret(context.rng.random());
         let now = context.now();
-        let mut find_route = |includes_connecting_links| {
-            RoutePlanner { context, links, payment: self, attempt_secret, includes_connecting_links }
-                .plan_route(router, fee_budget)
+        let find_route = |router: &mut Router, includes_connecting_links| {
+            let route = RoutePlanner { context, links, payment: self, attempt_secret, includes_connecting_links }
+                .plan_route(router, fee_budget);
+            check_deferral(router, route.is_ok()).map(|()| route)
         };
-        let mut route = find_route(false);
+        let mut route = find_route(router, false)?;
         if can_delay {
             if route.is_err() && links.iter().any(|link| self.find_link_deadline(now, link).is_some()) {
-                route = find_route(true);
+                route = find_route(router, true)?;
             }
             let first_link = route.as_ref().ok().and_then(|route| links.find(route.hops[0].scid));
             if let Some(deadline) = first_link.and_then(|link| self.find_link_deadline(now, link)) {
@@ -132,6 +146,7 @@ impl ActivePayment {
         if let Some(routes) = planner.split_payment(router, fee_budget, &route) {
             return Err(Step::Split(routes));
         }
+        check_deferral(router, route.is_ok())?;
         if route.is_err()
             && let Some((incoming_scid, outgoing_scid)) = self.refused_pairs.pop()
         {

@@ -61,12 +61,13 @@ pub(crate) use record::{
 };
 pub(crate) use request_checks::validate_request;
 pub(crate) use reservation::compute_reservation_expiry;
-pub(crate) use route::compute_default_expiry;
+pub(crate) use route::{compute_default_expiry, list_first_hops};
 
 /// How long a payment waits for the ledger's graph changes.
 const GRAPH_TIMEOUT_MS: u64 = 1000;
 /// The longest that a payment waits for its node to sync, for a channel to connect or for a node to restart.
 const MAX_DELAY_MS: u64 = 10_000;
+const MAX_WAKES_PER_MS: u64 = 4;
 /// Exceeds the interval at which other nodes redial the ledger.
 const RECONNECTION_DELAY_MS: u64 = 500;
 /// The most that a receiver's clock is assumed to be ahead of this node's.
@@ -84,6 +85,8 @@ pub(crate) struct OutboundPayments {
     waiting_indices: Vec<u64>,
     /// Until when each payment that has been delayed may be delayed again before its next attempt.
     delay_deadlines: BTreeMap<u64, NodeTime>,
+    /// No event continues those payments before then.
+    next_wake_time: NodeTime,
     /// What remained of `MAX_DELAY_MS` at the last attempt of each payment that has been delayed.
     remaining_delays_ms: BTreeMap<u64, u64>,
     /// Payments whose expiry is valid only if the unreachable ledger has stopped.
@@ -112,6 +115,7 @@ impl OutboundPayments {
             active_count,
             waiting_indices,
             delay_deadlines,
+            next_wake_time: NodeTime(0),
             remaining_delays_ms: BTreeMap::new(),
             undecided_indices: BTreeSet::new(),
             retry_times: BTreeMap::new(),
@@ -475,7 +479,12 @@ impl OutboundPayments {
         }
     }
 
-    pub fn wake_delayed_payments(&self, context: &mut Context) {
+    /// Continues every delayed payment, at a limited rate if sessions start more often than they can all plan.
+    pub fn wake_delayed_payments(&mut self, context: &mut Context) {
+        if context.now() < self.next_wake_time {
+            return context.waits.schedule(Task::DelayedPayments, Deadline::Time(self.next_wake_time));
+        }
+        self.next_wake_time = context.now().add_ms(self.delay_deadlines.len() as u64 / MAX_WAKES_PER_MS);
         self.delay_deadlines.keys().for_each(|&index| context.waits.wake(Task::Payment { index }));
     }
 
@@ -582,6 +591,7 @@ impl OutboundPayments {
         let active = self.get_active_mut(index).expect("only an active payment takes a step");
         match step {
             Step::Attempt => context.waits.wake(Task::Payment { index }),
+            Step::AwaitSearch => {}
             Step::Split(routes) => active.parts.planned_routes = routes,
             Step::Delay { delay_ms } => self.delay_payment(context, index, delay_ms),
             Step::RetryLater { delay_ms } => {

@@ -6,11 +6,15 @@ use sablewire_proto::{
     onion::{HopPayload, MAX_HOP_COUNT},
 };
 use sablewire_routing::{
-    AttemptKind, ExpiryLimits, HtlcTerms, Limit, PathSearch, Prepayments, RouteHop, RouteQuery, Router,
+    AttemptKind, ExpiryLimits, FirstHop, HtlcTerms, Limit, Prepayments, RouteHop, RouteQuery, Router,
 };
 
 use super::record::{ActivePayment, ExpiryTerms};
-use crate::{channel::LinkTable, forwarding::MIN_EXPIRY_TICKS, runtime::Context};
+use crate::{
+    channel::{Link, LinkTable},
+    forwarding::MIN_EXPIRY_TICKS,
+    runtime::{Context, NodeTime},
+};
 
 /// Keeps a default expiry below the forwarders' limit even if their clocks are behind.
 const EXPIRY_MARGIN_TICKS: u64 = 60;
@@ -89,6 +93,7 @@ impl<'a> RoutePlanner<'a> {
                 }
                 None => AttemptKind::First,
             },
+            has_extra_first_hops: self.includes_connecting_links,
             get_spendable_balance: &|scid| {
                 links
                     .find(scid)
@@ -100,10 +105,8 @@ impl<'a> RoutePlanner<'a> {
                     .map(|link| link.compute_balance_after_removals())
             },
             get_round_trip_ms: &|scid| {
-                links.find(scid).map_or(0, |link| {
-                    let is_avoided = link.is_stalled_or_slow(context.now()) && link.peer() != payment.invoice.receiver;
-                    link.get_round_trip_ms().saturating_add(if is_avoided { SLOW_PEER_ROUND_TRIP_MS } else { 0 })
-                })
+                let first_hop = links.find(scid).map(|link| describe_first_hop(context.now(), link));
+                first_hop.map_or(0, |hop| hop.get_round_trip_ms(&payment.invoice.receiver))
             },
         };
         search(&query)
@@ -185,22 +188,16 @@ impl<'a> RoutePlanner<'a> {
     }
 }
 
-impl super::OutboundPayments {
-    /// Returns the search with which the first attempt of the payment `index` would begin, unless its path is known.
-    pub fn prepare_search(
-        &self,
-        context: &Context,
-        links: &LinkTable,
-        router: &mut Router,
-        index: u64,
-    ) -> Option<PathSearch> {
-        let payment = self.get_active(index).filter(|active| active.terms.route.is_none())?;
-        if !self.awaits_attempt(index, LockKind::Attempt) {
-            return None;
-        }
-        let planner = RoutePlanner::new(context, links, payment, AttemptSecret([0; _]));
-        planner.run_query(payment.terms.fee_limit, |query| router.prepare_search(query))
-    }
+fn describe_first_hop(now: NodeTime, link: &Link) -> FirstHop {
+    let round_trip_ms = link.get_round_trip_ms();
+    let penalty_ms = if link.is_stalled_or_slow(now) { SLOW_PEER_ROUND_TRIP_MS } else { 0 };
+    let (peer, balance) = (link.peer(), link.compute_balance_after_removals());
+    FirstHop { peer, balance, round_trip_ms, forwarding_round_trip_ms: round_trip_ms.saturating_add(penalty_ms) }
+}
+
+pub(crate) fn list_first_hops(context: &Context, links: &LinkTable) -> impl Iterator<Item = (Scid, FirstHop)> {
+    let now = context.now();
+    links.iter().filter(move |link| link.is_usable(now)).map(move |link| (link.scid(), describe_first_hop(now, link)))
 }
 
 /// Returns the limits of a payment without a given expiry, whose receiver may hold it for `hold_ms`.

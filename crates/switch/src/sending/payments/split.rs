@@ -42,7 +42,7 @@ impl RoutePlanner<'_> {
     /// Returns the routes of parts, if the payment allows them and they are better than the single `route`.
     pub(super) fn split_payment(
         &self,
-        router: &Router,
+        router: &mut Router,
         fee_budget: Msat,
         route: &Result<PricedRoute, Limit>,
     ) -> Option<Vec<Vec<RouteHop>>> {
@@ -151,6 +151,9 @@ impl OutboundPayments {
                 (set.secret, if is_current { planner.replace_parts(router, fee_budget, set) } else { Vec::new() })
             }
         };
+        if router.has_pending_search() {
+            return Vec::new();
+        }
         let payment = self.get_active(index).expect("the payment is active");
         let routes = RoutePlanner::new(context, links, payment, secret).price_parts(router, fee_budget, routes);
         if let Some(scid) = routes.iter().find_map(|route| route.unpaid_scid) {
