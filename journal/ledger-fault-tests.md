@@ -41,7 +41,7 @@ Three AES-GCM frames with one nonce combine by XOR into a fourth valid one, whic
 | AES-GCM-SIV on all connections | It derives a key for each frame, which every hop would pay for. Not measured |
 | AES-GCM-SIV where the responder is the ledger | Chosen. Both ends know that from the network id, and nonce 0 stays AES-GCM, so a dial to the wrong server keeps its clear error |
 
-Peer connections still repeat AES-GCM nonces after a memory snapshot. Whoever is on their path can forge what a peer need not sign.
+Peer connections [got the same cipher](transport.md#repeated-nonces) once its cost was measured.
 
 `checks/promises --hostile-relay --ledger-replicas 3` then passed all five scenarios with seed 1. In `faults`, each of its eight actions hit each direction four or five times.
 Its author also wrote that fix.

@@ -35,3 +35,19 @@ slot. They now share `ConnectionTable`. The alternatives were rejected by reason
 `ports_of_both_connection_ends_can_be_rebound` failed in 5 of 2,400 runs beside other networks. Each time the random loopback source was 127.0.0.1, and `ss` showed
 another program's socket in `TIME-WAIT` on the same port, to another address. The kernel shares a port among connections with different destinations, and one socket
 without `SO_REUSEADDR` then blocks a `bind`. Only this project's dials, which all set it, use the other loopback addresses. The source is now one of those, and the test is unchanged.
+
+## Repeated nonces
+
+A process that returns to a memory snapshot repeats the nonces of its connections. Under AES-GCM, whoever has recorded both runs can read the XOR of their frames, and forge
+whatever a peer need not sign: acknowledgements, notices, failures and tags. Every release had that, and no known issue named it. K25 is about what the resumed process does, not about a third party.
+
+Sessions with the ledger [had AES-GCM-SIV](ledger-fault-tests.md#the-forgery-after-a-memory-snapshot-k347), and the guess was that it costs too much for every hop. These are nanoseconds to seal and open one frame with
+`aws-lc-rs`, the best of 20 runs of 5,000 on one core of a busy Xeon. "Cold" draws each key from 200,000.
+
+| bytes | AES-GCM | AES-GCM-SIV | AES-GCM, cold | AES-GCM-SIV, cold |
+| ---: | ---: | ---: | ---: | ---: |
+| 40 | 207 | 395 | 794 | 923 |
+| 200 | 204 | 506 | 832 | 1,050 |
+| 1,150 | 430 | 1,086 | 1,041 | 1,696 |
+
+A hop has about one frame of each size, which adds about 1 µs to some 400. The main figure was not measured for that. All connections now have AES-GCM-SIV, and the rule about the responder is gone.

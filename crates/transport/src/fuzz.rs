@@ -38,8 +38,7 @@ pub fn check_decoder(parts: &[&[u8]]) {
 }
 
 fn create_ciphers() -> Result<[StatelessTransportState; 2], snow::Error> {
-    let (mut initiator, mut responder) =
-        (create_builder(true)?.build_initiator()?, create_builder(true)?.build_responder()?);
+    let (mut initiator, mut responder) = (create_builder()?.build_initiator()?, create_builder()?.build_responder()?);
     let mut message = [0; 128];
     let length = initiator.write_message(&[], &mut message)?;
     responder.read_message(&message[..length], &mut [])?;

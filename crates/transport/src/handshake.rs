@@ -105,7 +105,7 @@ impl Transport {
         let _permit = self.budget.acquire_dial_permit().await;
         self.run_with_timeout(Box::pin(async {
             let mut stream = self.open_socket(address.to_string()).await?;
-            let mut noise = create_builder(expected_id == self.network_id)?.build_initiator()?;
+            let mut noise = create_builder()?.build_initiator()?;
             stream.write_all(&self.write_hello(&mut noise)?).await?;
             let mut response = [0; RESPONSE_BYTES];
             stream.read_exact(&mut response).await?;
@@ -183,7 +183,7 @@ impl Transport {
         request: ConnectionRequest,
         permit: Option<SemaphorePermit<'_>>,
     ) -> Result<Connection, TransportError> {
-        let mut noise = create_builder(self.keyring.node_id() == self.network_id)?.build_responder()?;
+        let mut noise = create_builder()?.build_responder()?;
         let hello = read_hello(&request.0, &mut noise)?;
         let response = self.write_hello(&mut noise)?;
         if let Err(error) = self.check_hello(&hello) {
@@ -263,11 +263,8 @@ impl Transport {
     }
 }
 
-/// A process that returns to a memory snapshot repeats its nonces. The ledger acts on unsigned requests that pass an untrusted
-/// relay, so a session with `is_responder_ledger` must stay unforgeable even then.
-pub(crate) fn create_builder(is_responder_ledger: bool) -> Result<snow::Builder<'static>, snow::Error> {
-    let resolver = AwsLcResolver { resists_nonce_reuse: is_responder_ledger };
-    snow::Builder::with_resolver(NOISE_PROTOCOL.parse()?, Box::new(resolver)).prologue(b"sablewire")
+pub(crate) fn create_builder() -> Result<snow::Builder<'static>, snow::Error> {
+    snow::Builder::with_resolver(NOISE_PROTOCOL.parse()?, Box::new(AwsLcResolver)).prologue(b"sablewire")
 }
 
 fn read_hello(message: &[u8], noise: &mut HandshakeState) -> Result<Hello, TransportError> {
@@ -295,7 +292,7 @@ mod tests {
     /// The tags come from a separate implementation of the Noise specification, on OpenSSL's primitives.
     #[test]
     fn handshake_and_transport_messages_match_known_answers() {
-        let create_end = |key| create_builder(false).unwrap().fixed_ephemeral_key_for_testing_only(key);
+        let create_end = |key| create_builder().unwrap().fixed_ephemeral_key_for_testing_only(key);
         let mut initiator = create_end(&[1; 32]).build_initiator().unwrap();
         let mut responder = create_end(&[2; 32]).build_responder().unwrap();
         let get_tag = |message: &[u8]| u128::from_be_bytes(*message.last_chunk().unwrap());
@@ -306,8 +303,10 @@ mod tests {
         assert_eq!(get_tag(&message[..length]), 0x4992b142421d6b42af76ffc5cb49e1d3);
         initiator.read_message(&message[..length], &mut []).unwrap();
         let cipher = initiator.into_stateless_transport_mode().unwrap();
-        let length = cipher.write_message(1, b"payload", &mut message).unwrap();
-        assert_eq!(get_tag(&message[..length]), 0x9ad44ab496faffe9905b40c21242bcef);
+        for (nonce, expected) in [(0, 0x73a18b4dc689c7149254fcf76297f8a7), (1, 0xf8621c7412e7f97868a97cf89ecd9e47)] {
+            let length = cipher.write_message(nonce, b"payload", &mut message).unwrap();
+            assert_eq!(get_tag(&message[..length]), expected, "nonce {nonce}");
+        }
     }
 
     #[tokio::test]
@@ -337,11 +336,11 @@ mod tests {
 
     /// Under AES-GCM, the XOR of three frames with one nonce is the valid frame of the XOR of their plaintexts.
     #[tokio::test]
-    async fn frames_with_a_repeated_nonce_allow_no_forgery_towards_the_ledger() {
+    async fn frames_with_a_repeated_nonce_allow_no_forgery() {
         let [ledger_keys, node_keys] =
             [1, 2].map(|seed| Arc::new(sablewire_proto::crypto::Keys::from_seed(&[seed; 32])));
         let client = Transport::new(node_keys.clone(), ledger_keys.node_id(), 100);
-        for (server_keys, expected) in [(ledger_keys, None), (node_keys, Some(vec![7; 32]))] {
+        for server_keys in [ledger_keys, node_keys] {
             let server = Transport::new(server_keys.clone(), client.network_id, 100);
             let listener = crate::bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
             let (client_end, server_end) =
@@ -362,13 +361,13 @@ mod tests {
             let forgery = Vec::from_iter(
                 (0..frames[0].len()).map(|index| frames.iter().fold(0, |sum, frame| sum ^ frame[index])),
             );
-            assert_eq!([decode_frame(&frames[0]), decode_frame(&forgery)], [Some(vec![1; 32]), expected]);
+            assert_eq!([decode_frame(&frames[0]), decode_frame(&forgery)], [Some(vec![1; 32]), None]);
         }
     }
 
     #[test]
     fn ephemeral_key_of_low_order_fails_the_handshake() {
-        let mut responder = create_builder(false).unwrap().build_responder().unwrap();
+        let mut responder = create_builder().unwrap().build_responder().unwrap();
         responder.read_message(&[0; 32], &mut []).unwrap();
         assert_eq!(responder.write_message(&[], &mut [0; 64]), Err(snow::Error::Dh));
     }

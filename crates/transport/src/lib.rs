@@ -1,8 +1,8 @@
 //! An encrypted, mutually authenticated message stream over TCP.
 //!
 //! The handshake is `Noise_NN_25519_AESGCM_SHA256`, after which each end signs the handshake hash with its identity
-//! key. Messages are length-prefixed in a byte stream that is cut into Noise frames, so one frame can carry many
-//! messages and one message can span many frames.
+//! key. Later frames use AES-GCM-SIV. Messages are length-prefixed in a byte stream that is cut into Noise frames, so one
+//! frame can carry many messages and one message can span many frames.
 
 mod admission;
 mod budget;

@@ -15,11 +15,7 @@ const KEY_BYTES: usize = 32;
 
 const SIV_KEY_LABEL: &[u8] = b"sablewire aes-gcm-siv";
 
-pub(crate) struct AwsLcResolver {
-    /// Selects AES-GCM-SIV for the nonces from 1 on. Nonce 0 covers the handshake and the identities, which never differ
-    /// under one key, and so stays readable for an end that has reached the wrong kind of server.
-    pub resists_nonce_reuse: bool,
-}
+pub(crate) struct AwsLcResolver;
 
 impl CryptoResolver for AwsLcResolver {
     fn resolve_rng(&self) -> Option<Box<dyn Random>> {
@@ -35,8 +31,7 @@ impl CryptoResolver for AwsLcResolver {
     }
 
     fn resolve_cipher(&self, choice: &CipherChoice) -> Option<Box<dyn Cipher>> {
-        matches!(choice, CipherChoice::AESGCM)
-            .then(|| Box::new(AesGcm { resists_nonce_reuse: self.resists_nonce_reuse, ..AesGcm::default() }) as _)
+        matches!(choice, CipherChoice::AESGCM).then(|| Box::<AesGcm>::default() as _)
     }
 }
 
@@ -135,10 +130,11 @@ impl Hash for Sha256 {
     }
 }
 
+/// Uses AES-GCM-SIV from nonce 1 on, because a process that returns to a memory snapshot repeats its nonces. Nonce 0 covers
+/// the handshake and the identities, which never differ under one key. It has AES-GCM, as in every wire version.
 #[derive(Default)]
 struct AesGcm {
-    resists_nonce_reuse: bool,
-    key: Option<aead::LessSafeKey>,
+    key: [u8; KEY_BYTES],
     siv_key: Option<aead::LessSafeKey>,
 }
 
@@ -147,12 +143,9 @@ fn create_key(algorithm: &'static aead::Algorithm, key: &[u8]) -> aead::LessSafe
 }
 
 impl AesGcm {
-    fn select_key(&self, nonce: u64) -> &aead::LessSafeKey {
-        self.siv_key
-            .as_ref()
-            .filter(|_| nonce > 0)
-            .or(self.key.as_ref())
-            .expect("snow sets the key before it uses a cipher")
+    fn use_key<R>(&self, nonce: u64, operation: impl FnOnce(&aead::LessSafeKey) -> R) -> R {
+        let siv_key = self.siv_key.as_ref().expect("snow sets the key before it uses a cipher");
+        if nonce == 0 { operation(&create_key(&aead::AES_256_GCM, &self.key)) } else { operation(siv_key) }
     }
 }
 
@@ -169,18 +162,17 @@ impl Cipher for AesGcm {
     }
 
     fn set(&mut self, key: &[u8; KEY_BYTES]) {
-        self.key = Some(create_key(&aead::AES_256_GCM, key));
-        self.siv_key = self.resists_nonce_reuse.then(|| {
-            create_key(&aead::AES_256_GCM_SIV, digest::digest(&digest::SHA256, &[SIV_KEY_LABEL, key].concat()).as_ref())
-        });
+        let siv_key = digest::digest(&digest::SHA256, &[SIV_KEY_LABEL, key].concat());
+        (self.key, self.siv_key) = (*key, Some(create_key(&aead::AES_256_GCM_SIV, siv_key.as_ref())));
     }
 
     fn encrypt(&self, nonce: u64, associated_data: &[u8], plaintext: &[u8], output: &mut [u8]) -> usize {
         let (body, remainder) = output.split_at_mut(plaintext.len());
         body.copy_from_slice(plaintext);
         let tag = self
-            .select_key(nonce)
-            .seal_in_place_separate_tag(encode_nonce(nonce), aead::Aad::from(associated_data), body)
+            .use_key(nonce, |key| {
+                key.seal_in_place_separate_tag(encode_nonce(nonce), aead::Aad::from(associated_data), body)
+            })
             .expect("a Noise frame is within the AES-GCM length limit");
         remainder[..TAG_BYTES].copy_from_slice(tag.as_ref());
         plaintext.len() + TAG_BYTES
@@ -195,9 +187,10 @@ impl Cipher for AesGcm {
     ) -> Result<usize, Error> {
         let (body, tag) = ciphertext.split_last_chunk::<TAG_BYTES>().ok_or(Error::Decrypt)?;
         let output = output.get_mut(..body.len()).ok_or(Error::Decrypt)?;
-        self.select_key(nonce)
-            .open_separate_gather(encode_nonce(nonce), aead::Aad::from(associated_data), body, tag, output)
-            .map_err(|_| Error::Decrypt)?;
+        self.use_key(nonce, |key| {
+            key.open_separate_gather(encode_nonce(nonce), aead::Aad::from(associated_data), body, tag, output)
+        })
+        .map_err(|_| Error::Decrypt)?;
         Ok(body.len())
     }
 }
