@@ -37,4 +37,4 @@ Half of the payments of those bursts failed with `channel_congested`, also witho
 
 - `crates/memory` keeps the contract of `GlobalAlloc`, and its uses of `brk` and `madvise` are harmless when refused. `set_buffer_reuse` calls `mallopt` while other threads allocate, and they read its thresholds without a lock.
 - A keyed keysend's secret is the `payment_secret` of an invoice for a hash that depends only on the receiver and the key. Whoever can guess the key, and can make the sender create an invoice for that hash,
-  can pay the keysend first, so that the real one fails. A separate derivation would prevent that.
+  can pay the keysend first, so that the real one fails. [A separate derivation](keysend.md) now prevents that.

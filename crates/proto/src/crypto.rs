@@ -49,7 +49,7 @@ pub trait Keyring: Send + Sync {
 
     /// Returns the secret of this participant's invoice for `payment_hash`.
     fn derive_payment_secret(&self, payment_hash: &PaymentHash) -> PaymentSecret;
-    /// Returns the secret of this participant's circuit tags.
+    /// Returns the secret of this participant's circuit tags and keysends.
     fn circuit_key(&self) -> [u8; 32];
 }
 

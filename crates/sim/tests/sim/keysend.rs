@@ -4,7 +4,10 @@ use sablewire_api::{
     CommandError, HoldAction::*, InvoiceRequest, InvoiceStatus, OUTCOME_UNKNOWN, PaymentOptions, PaymentStatus,
     PaymentView,
 };
-use sablewire_proto::{Msat, invoice::Invoice};
+use sablewire_proto::{
+    Msat, PaymentHash, encode,
+    invoice::{Invoice, derive_keysend_preimage},
+};
 use sablewire_scenario::FaultAction::*;
 use sablewire_sim::World;
 
@@ -106,4 +109,15 @@ fn keysend_that_both_ends_have_lost_is_not_paid_again() {
     assert_eq!(send_keysend(&mut world, AMOUNT, None).unwrap().status, PaymentStatus::Settled);
     assert_promises(&mut world);
     assert_gain(&world, C, 2);
+}
+
+/// Whoever knows the secret of a keysend can pay it first, with another amount, so that the real one fails.
+#[test]
+fn invoice_for_a_hash_of_a_guessed_key_does_not_show_the_secret_of_its_keysend() {
+    let mut world = start_line();
+    let receiver = world.plan.node_ids[C as usize];
+    let payment_hash = Some(PaymentHash(blake3::derive_key("sablewire keysend key", &encode(&(receiver, "refund")))));
+    let invoice = create_invoice(&mut world, A, InvoiceRequest { payment_hash, ..build_request(Wait, 0) });
+    let payment = send_keysend(&mut world, AMOUNT, Some("refund")).unwrap();
+    assert_ne!(payment.preimage.unwrap(), derive_keysend_preimage(&receiver, &invoice.payment_secret));
 }

@@ -3,7 +3,9 @@
 use rand::Rng;
 use sablewire_api::{CommandError, PaymentOptions, PaymentView};
 use sablewire_proto::{
-    NodeId, PaymentHash, PaymentSecret, Timestamp, encode,
+    NodeId, PaymentSecret, Timestamp,
+    crypto::Keyring,
+    encode,
     invoice::{Invoice, derive_keysend_preimage, set_repeat_flag},
     lock::LockKind,
 };
@@ -14,6 +16,13 @@ use crate::{Switch, receiving::compute_default_claim_window_ms};
 const MAX_REPEAT_DELAY_MS: u64 = 86_400_000;
 /// Exceeds the longest `timeout_seconds`. The node keeps the key for at least this long.
 const LIFETIME_MS: u64 = 2 * 86_400_000;
+
+/// Uses no key of the invoices' secrets, since the node shows the secret of any hash for which it is asked to create an invoice.
+fn derive_keysend_secret(keyring: &dyn Keyring, receiver: NodeId, idempotency_key: &str) -> PaymentSecret {
+    let keysend_key = blake3::keyed_hash(&keyring.circuit_key(), b"keysends");
+    let hash = blake3::keyed_hash(keysend_key.as_bytes(), &encode(&(receiver, idempotency_key)));
+    PaymentSecret(*hash.as_bytes().first_chunk().expect("a hash is longer than a PaymentSecret"))
+}
 
 impl Switch {
     /// Returns whether a keysend that can still be repeated may be from a lost period.
@@ -33,13 +42,10 @@ impl Switch {
         let now = context.clock.wall_time();
         // A repeat has the same hash even after a data loss, so the receiver accepts only one of them.
         let (payment_secret, created_at_ms) = match key {
-            Some(key) => {
-                let input = blake3::derive_key("sablewire keysend key", &encode(&(receiver, key)));
-                (
-                    context.keyring.derive_payment_secret(&PaymentHash(input)),
-                    Timestamp(now.0.saturating_sub(MAX_REPEAT_DELAY_MS)),
-                )
-            }
+            Some(key) => (
+                derive_keysend_secret(&*context.keyring, receiver, key),
+                Timestamp(now.0.saturating_sub(MAX_REPEAT_DELAY_MS)),
+            ),
             None => (PaymentSecret(context.rng.random()), now),
         };
         let earlier_payment = key.and_then(|key| self.state.payments.find_by_key(key));
