@@ -40,7 +40,7 @@ pub(super) struct Host {
     pub disk_state: DiskState,
     /// A supervisor restarts the process after each fault.
     pub is_provisioned: bool,
-    /// The machine has neither rebooted nor changed its disk since its last process ended.
+    /// The machine has neither rebooted nor changed its disk since the last write of a process, which has ended.
     pub has_predecessor_ended: bool,
     /// The active faults of each kind.
     kill_count: u32,

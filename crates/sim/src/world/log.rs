@@ -38,6 +38,7 @@ impl World {
         process.pending.write = Some(Write { end_us, sequence, snapshot });
         let releases = std::mem::take(&mut process.pending.unwritten_releases);
         self.get_host_mut(host).disk_state = DiskState::Current;
+        self.get_host_mut(host).has_predecessor_ended = true;
         self.run_check(|checker, world| {
             checker.update_digest(now_us, &bytes);
             releases.iter().try_for_each(|release| checker.check_stored_release(world, host, release))?;

@@ -241,7 +241,7 @@ impl World {
 
     fn install_process(&mut self, host: HostId, process: Process) {
         let (now_us, machine) = (self.now_us, self.get_machine_mut(host));
-        (machine.process, machine.host.has_predecessor_ended) = (Some(Box::new(process)), true);
+        machine.process = Some(Box::new(process));
         let wall_time = machine.read_time(now_us).wall;
         self.trace_event(format_args!("start of {host}"));
         self.run_check(|checker, world| {

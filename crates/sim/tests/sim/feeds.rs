@@ -4,7 +4,7 @@ use sablewire_api::{
     CommandError, HoldAction::*, InvoiceRequest, InvoiceStatus, InvoiceView, ListQuery, PaymentStatus,
 };
 use sablewire_proto::{Msat, PaymentHash};
-use sablewire_scenario::FaultAction::*;
+use sablewire_scenario::{FaultAction::*, Scenario};
 use sablewire_sim::World;
 
 use crate::support::*;
@@ -68,6 +68,27 @@ fn consumer_misses_no_settlement_after_a_data_loss_and_is_warned_once() {
             world.inject_fault(C, Kill, 0);
             world.run_for(1000);
         }
+        assert_promises(&mut world);
+    }
+}
+
+#[test]
+fn result_index_is_not_reused_after_a_hidden_rollback_and_a_crash_before_the_first_write() {
+    let fail_payment = |world: &mut World| {
+        let invoice = create_invoice(world, C, InvoiceRequest { amount_msat: DEPOSIT + DEPOSIT, ..Default::default() });
+        pay_with_retries(world, A, &invoice).unwrap();
+        wait_for_status(world, A, invoice.payment_hash, PaymentStatus::Failed);
+        world.find_switch(A).unwrap().find_payment_by_hash(&invoice.payment_hash).unwrap().result_index.unwrap()
+    };
+    // The seed decides whether the machine also reboots at the crash.
+    for seed in 0..8 {
+        let mut world = start_scenario(&Scenario { seed, ..build_scenario(&[[A, B], [B, C]]) }, |_| {});
+        world.back_up_disk(A);
+        let lost_index = fail_payment(&mut world);
+        restore_disk(&mut world, A, Restore::HiddenRollback, 50);
+        world.get_disk(A).set_crash_point(Some(0));
+        world.run_for(5000);
+        assert!(fail_payment(&mut world) > lost_index, "seed {seed}");
         assert_promises(&mut world);
     }
 }

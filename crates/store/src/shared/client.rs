@@ -149,6 +149,7 @@ impl SharedWal {
     /// Returns the id of the tail, and the checkpoint that must be its next entry.
     pub fn start_tail(&mut self) -> Result<Option<(u64, Checkpoint)>, StoreError> {
         let Some((_, tail_id)) = self.tail else { return Ok(None) };
+        self.witness.withhold_end_proof();
         self.witness.advance(self.wal.get_position());
         // The witness must reveal a return to the directory of before this tail. An empty log reveals itself.
         if !self.wal.get_position().is_initial() {

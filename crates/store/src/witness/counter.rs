@@ -120,6 +120,12 @@ impl Counter {
         self.set_max_epoch(epoch);
     }
 
+    /// Like [`Self::set_confirmed`], but the next opening reads the counter as one of another boot.
+    pub fn set_lower_bound(&mut self, epoch: u64, position: WalPosition) {
+        (self.value.confirmed, self.value.boot_id) = ((epoch, position), BootId::default());
+        self.set_max_epoch(epoch);
+    }
+
     pub fn set_max_epoch(&mut self, epoch: u64) {
         self.value.max_epoch = epoch;
         let header = self.value.encode_header();

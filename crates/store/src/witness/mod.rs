@@ -42,6 +42,8 @@ pub struct Witness {
     counter: Option<Counter>,
     was_empty: bool,
     has_end_proof: bool,
+    /// See [`Self::withhold_end_proof`].
+    is_end_proof_withheld: bool,
     next_repair_time: Instant,
     reported_fault: Option<CounterFault>,
     /// At the opening, the counter proved that no record is missing.
@@ -136,6 +138,7 @@ impl Witness {
             counter,
             was_empty: position.is_initial(),
             has_end_proof: origin.stale_reason.is_none() && (was_stopped_cleanly || has_matching_counter),
+            is_end_proof_withheld: false,
             next_repair_time: Instant::now() + REPAIR_INTERVAL,
             reported_fault: None,
             has_matching_counter,
@@ -191,13 +194,26 @@ impl Witness {
 
     /// Call it once the log itself records the verdict. Until then, every opening repeats a [`Verdict::Stale`].
     pub fn acknowledge_verdict(&mut self) -> Result<(), StoreError> {
+        if std::mem::take(&mut self.is_end_proof_withheld)
+            && let Some(counter) = &mut self.counter
+        {
+            counter.set_confirmed(self.origin.epoch, counter.value.confirmed.1);
+        }
         self.update_origin(Origin { stale_reason: None, ..self.origin })
+    }
+
+    /// Call it before a write that precedes the owner's first record. If this opening has no proof of its predecessor's end,
+    /// the counter gives the next opening none either, until [`Self::acknowledge_verdict`]. It still reveals a loss.
+    pub(crate) fn withhold_end_proof(&mut self) {
+        self.is_end_proof_withheld = !self.has_end_proof;
     }
 
     /// Reports that the log is durable up to `position`. Makes one write to tmpfs.
     pub fn advance(&mut self, position: WalPosition) {
-        if let Some(counter) = &mut self.counter {
-            counter.set_confirmed(self.origin.epoch, position);
+        match &mut self.counter {
+            Some(counter) if self.is_end_proof_withheld => counter.set_lower_bound(self.origin.epoch, position),
+            Some(counter) => counter.set_confirmed(self.origin.epoch, position),
+            None => {}
         }
     }
 

@@ -64,7 +64,7 @@ impl NodeLog {
         self.wal.close()
     }
 
-    fn start_tail(&mut self) {
+    pub fn start_tail(&mut self) {
         if let Some(client) = self.client.take() {
             let (tail_id, checkpoint) = self.wal.start_tail().unwrap().unwrap();
             let mut session = client.attach_session(tail_id, 0).unwrap().unwrap();

@@ -312,7 +312,7 @@ fn predecessor_has_ended_after_a_clean_stop_or_with_its_counter() {
         fs::rename(machine.get_path("node"), machine.get_path("original")).unwrap();
         machine.copy_files("original", "node");
     };
-    let cases: [(&str, Scenario, Event, bool); 10] = [
+    let cases: [(&str, Scenario, Event, bool); 13] = [
         ("crash", crash, |_| (), true),
         ("stop", stop, |_| (), true),
         ("stop and reboot", stop, Machine::reboot, true),
@@ -330,6 +330,25 @@ fn predecessor_has_ended_after_a_clean_stop_or_with_its_counter() {
                 machine.get_verdict("node");
             },
             false,
+        ),
+        (
+            "reboot and a process that only started its tail",
+            crash,
+            |machine| {
+                machine.reboot();
+                machine.open_log("node").unwrap().start_tail();
+            },
+            false,
+        ),
+        ("process that only started its tail", crash, |machine| machine.open_log("node").unwrap().start_tail(), true),
+        (
+            "reboot and a process that wrote a record",
+            crash,
+            |machine| {
+                machine.reboot();
+                machine.append_record("node");
+            },
+            true,
         ),
     ];
     for (case_name, end_process, apply_event, expected) in cases {
