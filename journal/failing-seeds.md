@@ -1,4 +1,6 @@
-# Five failing campaign seeds
+# Failing campaign seeds
+
+## The seeds of 0.4.0
 
 Each fails at `c55bb2d`. Later commits shift the schedules, so each cause has a directed test in `crates/sim/tests/sim`.
 
@@ -26,3 +28,35 @@ Each has a second process of one node, and none depends on the expiries, which o
 | 9119911 | A failed payment is unpaid | K345. Both processes generate the key `…-generated-1`. The first fails it, and the second pays |
 | 9192980 | Both legs or neither | K29. The first process accepts the incoming leg. The second lacks that invoice, and pays before it has rebuilt the incoming channel |
 | 9211035 | Both legs or neither | K29. The same, but the second process pays after the incoming leg has expired |
+
+## The seeds of `c275bbb5`
+
+Three of 300,000 failed.
+
+| seed | violation | cause | test |
+| --- | --- | --- | --- |
+| 9200064257 | Both legs or neither | K29. A backup drops the swap's invoice, and the application pays without `max_expiry_tick` while the incoming channel's peer is unreachable | `swap_keeps_both_legs_after_a_backup_from_before_its_invoice` |
+| 9200011388, 9200170536 | One proof per sequence | A defect, below | `add_that_a_stale_peer_has_forwarded_is_not_dropped` |
+
+### A dropped add that the peer had received
+
+A stale payer [drops an undelivered add](part-tests.md#two-losses-of-funds) of a part, or to a peer with a parallel channel. In these two seeds, and by its description in 8400022449, the payee had received
+the add and lost it too. That looked like a harmless repeat of a sequence number, within K32. The directed test shows that it costs the payee the whole amount if it had forwarded the add. The retransmission of 0.4.0 repaired that.
+
+When both ends have lost data, the payer cannot tell whether the add is from an abandoned fork or was delivered. One end can lose the amount under either rule.
+
+| option | verdict |
+| --- | --- |
+| Always drop | Two ordinary restores cost the payee the amount |
+| Keep the add whenever the peer has rebooted after a crash | Covers a hidden rollback of the peer, but then one forked disk and an intact peer cost the payer the amount |
+| **Keep it if the peer's `Reestablish` has `is_stale`, or lacks a signature of that peer which the payer holds** | The payer can lose only with a forked copy and a second loss |
+
+A false `is_stale` gains a cheater nothing new, because the payer's `Reestablish` has already shown it the signed proof with the add. Nor does a true one tell it more than the evidence beside it.
+A payee whose rollback nothing has revealed can still lose such an add, which takes the triggers of both K25 and K32.
+
+### A witness that vouched too early
+
+Seed 8300075911 reused a feed index: a machine booted from a snapshot, its first process was killed before its first write, and the witness vouched for the disk to the second. The same verdict also ends the waits of unwitnessed channels.
+The first guess was that only the simulator did so, since the real witness has a test for a process that wrote nothing. That test never started a tail. A hosted node does before its first record, which advances the counter.
+
+Until that record is durable, such a counter is now stored like one of another boot: it reveals a loss and proves nothing else. The simulated witness likewise vouches only after a write.

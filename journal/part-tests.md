@@ -45,10 +45,10 @@ Both traces show limits that `c55bb2d` documents, and use no claim deadline, par
 | 8200032388 | The checker had recorded only the refused part of an attempt whose other parts used a channel that both ends had lost |
 | 8200070181 | A watchtower's proof made the ledger clamp a payout, and the closer refunded too little. It passes since [the refund counts that](splice-tests.md) |
 | 8300000153 | The checker applied its exception for a stale close to the channel that the onion named, not to the substitute |
-| 8300075911 | Open. After a hidden rollback of the disk, a process is killed before its first write. The witness then vouches for the stored process, and the feed of results reuses an index |
+| 8300075911 | [Fixed later](failing-seeds.md#a-witness-that-vouched-too-early). After a hidden rollback of the disk, a process is killed before its first write. The witness then vouches for the stored process, and the feed of results reuses an index |
 | 8300113529 | The checker did not explain an automatic withdrawal. It passes since the splices' checks were corrected |
 | 8300136674 | The new rule at first dropped a proof on which a rolled-back peer's own proof depended, and then refused every session. It now keeps such a proof |
-| 8400022449 | Open, and a cost of the new rule. Both ends of a channel resume from memory snapshots. The payer drops a proof that its payee had received and lost, and signs that sequence again, where a retransmission had restored it. That is the limit for two lost disks (K32), which the generator does not expect there. A stale peer could say so in its `Reestablish`, and keep the retransmission |
+| 8400022449 | [Fixed later](failing-seeds.md#a-dropped-add-that-the-peer-had-received). A cost of the new rule. Both ends of a channel resume from memory snapshots. The payer drops a proof that its payee had received and lost, and signs that sequence again, where a retransmission had restored it. That is the limit for two lost disks (K32), which the generator does not expect there. A stale peer could say so in its `Reestablish`, and keep the retransmission |
 | 17, with the new rule | A cheater's own switch, stale by its forgeries, dropped a proof. One restored payee held a dropped proof. The checker now allows both |
 
 ## What held

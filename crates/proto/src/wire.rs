@@ -186,6 +186,8 @@ pub struct Reestablish {
     /// The latest of the receiver's [`PeerMessage::InvoiceTime`]s.
     pub max_invoice_time: Timestamp,
     pub splices: SpliceStatus,
+    /// The sender has lost data and has not rebuilt the channel, so it may have received updates beyond `evidence`.
+    pub is_stale: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

@@ -122,6 +122,7 @@ fn wire_messages_round_trip_and_survive_mutation() {
             max_invoice_time: Default::default(),
             splices: Default::default(),
             has_agreed_to_close: false,
+            is_stale: false,
             scid,
             evidence,
             acknowledged_sequence: 0,

@@ -1,7 +1,10 @@
 //! B restores a copy of its files with an undelivered forward, which a power loss has dropped from the original. The
 //! original has since forwarded that HTLC on a parallel channel, or refused it.
 
-use sablewire_api::{HoldAction::Settle, InvoiceRequest, InvoiceStatus, PaymentStatus, PeerLimits};
+use sablewire_api::{
+    HoldAction::{Fail, Settle},
+    InvoiceRequest, InvoiceStatus, PaymentStatus, PeerLimits,
+};
 use sablewire_proto::{Msat, Scid, invoice::Invoice, wire::PeerMessage};
 use sablewire_scenario::FaultAction::Kill;
 use sablewire_sim::{Payload, Situation, World};
@@ -121,4 +124,28 @@ fn updates_that_the_peer_has_spent_are_not_dropped() {
     wait_until(&mut world, |world| {
         world.find_switch(A).and_then(|switch| switch.find_channel(AB)).is_some_and(|view| view.is_active)
     });
+}
+
+/// A's backup has an unacknowledged add. B has forwarded it, and has then lost it.
+#[test]
+fn add_that_a_stale_peer_has_forwarded_is_not_dropped() {
+    for restore in list_restores() {
+        let mut world = start_network(&[[A, B], [B, C], [A, B]], |_| {});
+        world.back_up_disk(B);
+        // Only this proof of B can show A the loss.
+        if restore == Restore::HiddenRollback {
+            send_payment(&mut world, &[B, A], Fail, 0);
+        }
+        drop_messages(&mut world, B, A);
+        let invoice = send_held_payment(&mut world, &[A, B, C], 10_000);
+        assert_eq!(get_invoice_status(&world, C, &invoice), InvoiceStatus::Accepted);
+        assert_eq!(get_channel(&world, A, AB).unacknowledged_updates().len(), 1);
+        world.back_up_disk(A);
+        world.set_interceptor(|_, _| true);
+        world.partition_hosts(A, B, 2000);
+        restore_disk(&mut world, A, Restore::Backup, 0);
+        restore_disk(&mut world, B, restore, 0);
+        wait_until(&mut world, |world| get_invoice_status(world, C, &invoice) == InvoiceStatus::Settled);
+        assert_forwarder_gains(world, &invoice);
+    }
 }

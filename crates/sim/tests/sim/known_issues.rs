@@ -185,6 +185,16 @@ fn swap_keeps_both_legs_while_a_stale_channel_hides_its_incoming_leg() {
 #[test]
 #[should_panic(expected = "K29:")]
 fn swap_keeps_both_legs_after_a_memory_snapshot_from_before_its_invoice() {
+    pay_outgoing_leg_before_the_rebuild(World::resume_from_backup);
+}
+
+#[test]
+#[should_panic(expected = "K29:")]
+fn swap_keeps_both_legs_after_a_backup_from_before_its_invoice() {
+    pay_outgoing_leg_before_the_rebuild(World::restore_backup);
+}
+
+fn pay_outgoing_leg_before_the_rebuild(restore_node: fn(&mut World, u32, usize, u64)) {
     let mut world = start_network(&[[A, B], [B, C]], |config| config.snapshot_nodes = vec![B]);
     let backup_index = world.back_up_disk(B);
     let outgoing_invoice = create_invoice(&mut world, C, build_request(Settle, 0));
@@ -193,7 +203,7 @@ fn swap_keeps_both_legs_after_a_memory_snapshot_from_before_its_invoice() {
     pay_invoice(&mut world, &[A, B], &incoming_invoice, Some(Tick(300)));
     wait_until(&mut world, |world| get_invoice_status(world, B, &incoming_invoice) == InvoiceStatus::Accepted);
     world.partition_hosts(A, B, 400 * TICK_MS);
-    world.resume_from_backup(B, backup_index, 50);
+    restore_node(&mut world, B, backup_index, 50);
     world.run_for(1000);
     pay_invoice(&mut world, &[B, C], &outgoing_invoice, None);
     wait_for_tick(&mut world, Tick(600));

@@ -107,6 +107,7 @@ impl Peers {
                     max_invoice_time: Default::default(),
                     splices: Default::default(),
                     has_agreed_to_close: false,
+                    is_stale: false,
                     scid,
                     evidence,
                     acknowledged_sequence,

@@ -64,9 +64,11 @@ pub(crate) fn plan_rebuild(
     let is_agreed = message.has_agreed_to_close && outgoing.proof.htlcs.is_empty();
     let received_proof = if has_gap { &incoming.proof } else { &current.incoming.proof };
     let reserved = message.splices.reservation.compute_amount(current.splices.withdrawn[side.index()]);
-    // A peer that has lost data too can have received the updates, and spent or withdrawn what they transfer.
+    // A peer that has lost data too can have received the updates, and forwarded their adds, or spent or withdrawn
+    // what they transfer.
     let can_drop_updates = || {
-        outgoing.sequence() >= current.splices.sequences[side.index()]
+        !has_peer_lost_data(current, message)
+            && outgoing.sequence() >= current.splices.sequences[side.index()]
             && current.is_funded(&outgoing.proof, received_proof)
     };
     let has_abandoned_updates = recovery.is_channel_stale(scid)
@@ -124,6 +126,13 @@ pub(crate) fn plan_rebuild(
     }
     let is_loss_known = is_loss_proven && !shows_new_loss(context, link, message);
     Ok(Some(Rebuild { channel, is_loss_proven, is_loss_known, settles }))
+}
+
+/// Returns whether the sender of `message` says that it is stale, or lacks one of its own signatures that `current` has.
+fn has_peer_lost_data(current: &Channel, message: &Reestablish) -> bool {
+    message.is_stale
+        || message.evidence[current.side.opposite().index()].sequence() < current.incoming.sequence()
+        || current.outgoing.release.body.is_newer_than(&message.evidence[current.side.index()].release.body)
 }
 
 /// Returns whether the stored outgoing proof has an add, beyond `delivered_proof`, whose lock another disk of this node may have

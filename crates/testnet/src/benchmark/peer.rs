@@ -113,6 +113,7 @@ impl Peer<'_> {
                     max_invoice_time: Default::default(),
                     splices: Default::default(),
                     has_agreed_to_close: false,
+                    is_stale: false,
                     scid,
                     evidence,
                     acknowledged_sequence: 0,

@@ -112,7 +112,13 @@ impl Link {
     }
 
     /// Starts the session, or repeats its first message.
-    pub fn send_reestablish(&mut self, context: &mut Context, circuits: &CircuitMap, has_recent_settles: bool) {
+    pub fn send_reestablish(
+        &mut self,
+        context: &mut Context,
+        circuits: &CircuitMap,
+        is_stale: bool,
+        has_recent_settles: bool,
+    ) {
         self.session = match self.session {
             Session::Inactive => Session::Reestablishing { sent_count: 1 },
             Session::Reestablishing { sent_count } if sent_count < MAX_REESTABLISH_COUNT => {
@@ -139,6 +145,7 @@ impl Link {
             receiver_incarnation: self.peer_incarnation,
             max_invoice_time: self.peer_invoice_time,
             splices: self.build_splice_status(),
+            is_stale,
         }));
         self.send_plain_lock_onions(context, circuits);
         let channel = &self.channel;
