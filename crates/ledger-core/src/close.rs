@@ -13,6 +13,7 @@ use sablewire_proto::{
 use crate::{
     LedgerState, RuleSet,
     payout::{compute_payouts, find_claimable_htlcs, select_paid_proof},
+    watchtowers::{create_empty_evidence, take_response_proof},
 };
 
 /// How often a channel whose dispute window has ended is checked for newly registered HTLCs.
@@ -33,7 +34,9 @@ impl LedgerState {
         let mut tower_proof = None;
         if let ChannelStatus::Closing { has_submitted, .. } = &mut channel.status {
             if !std::mem::replace(&mut has_submitted[side.index()], true) {
-                tower_proof = self.take_watchtower_proof(scid, side, evidence);
+                let submissions = self.disputes.get_mut(&scid);
+                tower_proof =
+                    submissions.and_then(|stored| take_response_proof(&mut stored[side.index()], side, evidence));
             }
             self.transaction_counts.dispute_response += 1;
         } else {
@@ -43,8 +46,7 @@ impl LedgerState {
             self.payout_schedule.insert((dispute_end, scid));
             self.publish_graph_update(GraphUpdate::RemoveChannel(scid));
         }
-        let create_initial =
-            || Box::new([(); 2].map(|()| Side::BOTH.map(|payer| DirectionEvidence::initial(scid, payer))));
+        let create_initial = || Box::new([(); 2].map(|()| create_empty_evidence(scid)));
         let stored = &mut self.disputes.entry(scid).or_insert_with(create_initial)[side.index()];
         let get_sequence = |evidence: &ChannelEvidence| evidence[side.index()].sequence();
         let final_state = self.final_states.entry((scid, side)).or_default();
@@ -198,7 +200,7 @@ impl LedgerState {
 }
 
 /// Keeps the newer proof and the newer release of each direction, so that a replayed submission changes nothing.
-pub(crate) fn merge_evidence(stored: &ChannelEvidence, submitted: &ChannelEvidence) -> ChannelEvidence {
+pub fn merge_evidence(stored: &ChannelEvidence, submitted: &ChannelEvidence) -> ChannelEvidence {
     Side::BOTH.map(|payer| {
         let (stored, submitted) = (&stored[payer.index()], &submitted[payer.index()]);
         let is_proof_newer = submitted.sequence() > stored.sequence();

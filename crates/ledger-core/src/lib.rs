@@ -25,7 +25,7 @@ mod state;
 mod storage_fee;
 #[cfg(test)]
 mod tests;
-mod watchtowers;
+pub mod watchtowers;
 
 pub use checkpoints::CheckpointHistory;
 pub use ownership::{ConnectionId, MAX_CONNECTIONS_PER_IDENTITY};

@@ -11,7 +11,7 @@ use sablewire_proto::{
     },
 };
 
-use crate::{Block, ClockAction, LedgerState, RuleSet, close::merge_evidence};
+use crate::{Block, ClockAction, LedgerState, RuleSet, close::merge_evidence, watchtowers::has_response};
 
 #[derive(Default)]
 pub(crate) struct BlockOutcome {
@@ -198,8 +198,10 @@ impl LedgerState {
                     ChannelStatus::Open => Ok(Some(base_fee + base_fee)),
                     ChannelStatus::Closed { .. } => Ok(None),
                     ChannelStatus::Closing { dispute_end, has_submitted, .. } => {
-                        let (has_submitted, stored) = (has_submitted[side.index()], &self.disputes[scid][side.index()]);
-                        if has_submitted && merge_evidence(stored, evidence) == *stored {
+                        let (submissions, peer_side) = (&self.disputes[scid], side.opposite());
+                        let is_final = !has_submitted[peer_side.index()] && has_response(submissions, peer_side);
+                        let (has_submitted, stored) = (has_submitted[side.index()], &submissions[side.index()]);
+                        if is_final || (has_submitted && merge_evidence(stored, evidence) == *stored) {
                             Ok(None)
                         } else if tick >= dispute_end {
                             Err(format!("the dispute window of channel {scid} ended at tick {dispute_end}"))

@@ -7,18 +7,68 @@ use std::mem::replace;
 use sablewire_proto::{
     Msat, NodeId, Scid, Side, Tick,
     ledger::{ChannelStatus, PeerEvidence},
-    proof::{ChannelEvidence, DirectionEvidence, Proof},
+    proof::{ChannelEvidence, DirectionEvidence, HashLock, Proof},
 };
 
+pub use crate::close::merge_evidence;
 use crate::{LedgerState, payout::select_paid_proof};
 
-fn create_empty_evidence(scid: Scid) -> ChannelEvidence {
+pub fn create_empty_evidence(scid: Scid) -> ChannelEvidence {
     Side::BOTH.map(|payer| DirectionEvidence::initial(scid, payer))
 }
 
+/// Returns whether a response stands in for `side`, which must be absent. The other side's evidence is then final: the
+/// ledger has compared further responses with it, and their towers do not submit them again.
+pub fn has_response(submissions: &[ChannelEvidence; 2], side: Side) -> bool {
+    let stored = &submissions[side.index()];
+    *stored != create_empty_evidence(stored[0].proof.header.body.scid)
+}
+
+/// Returns the fee of a response for the absent `side`, or `None` if it has no effect. A replacement must be newer, and gain
+/// `side` more than `transaction_fee`, so whoever holds many responses cannot spend its funds with them.
+pub fn compute_response_fee(
+    funding: [i128; 2],
+    submissions: &[ChannelEvidence; 2],
+    side: Side,
+    evidence: &PeerEvidence,
+    transaction_fee: Msat,
+    is_registered_in_time: impl Fn(&HashLock) -> bool,
+) -> Option<Msat> {
+    let mut replaced = submissions.clone();
+    replaced[side.index()] = evidence.to_channel_evidence(side);
+    if !has_response(submissions, side) {
+        return (replaced != *submissions).then_some(Msat::ZERO);
+    }
+    let (stored, fee) = (&submissions[side.index()], i128::from(transaction_fee.0));
+    let (proof, release) = (stored[side.opposite().index()].proof.clone(), stored[side.index()].release.clone());
+    // What `side` is owed less what it owes, if only `claimant` registers the HTLCs that it can still claim.
+    let compute_gain = |submissions, claimant: Side| {
+        let [owed_to_side, owed_by_side] = [side.opposite(), side].map(|payer| {
+            select_paid_proof(submissions, payer, |lock| payer != claimant || is_registered_in_time(lock)).0
+        });
+        owed_to_side - owed_by_side
+    };
+    // After a withdrawal, both payouts can be clamped to one value, whatever is still registered.
+    let compute_payout = |gain: i128| (funding[side.index()] + gain).clamp(0, funding[0] + funding[1]);
+    let stored_gain = compute_gain(submissions, side.opposite());
+    let is_better = evidence.is_newer_than(&PeerEvidence { proof, release })
+        && compute_gain(&replaced, side.opposite()) > stored_gain + fee
+        && compute_payout(compute_gain(&replaced, side)) > compute_payout(stored_gain) + fee;
+    is_better.then_some(transaction_fee)
+}
+
+/// Empties `stored` for the first `evidence` of `side` itself. Returns the watchtower's proof if that is certainly worth more,
+/// as after a restore from a backup.
+pub fn take_response_proof(stored: &mut ChannelEvidence, side: Side, evidence: &ChannelEvidence) -> Option<Proof> {
+    let stored = replace(stored, create_empty_evidence(evidence[0].proof.header.body.scid));
+    let [tower_proof, own_proof] = [&stored, evidence].map(|evidence| &evidence[side.opposite().index()].proof);
+    let amounts = own_proof.htlcs.iter().map(|htlc| htlc.amount);
+    let max_value = amounts.fold(own_proof.header.body.transferred, Msat::saturating_add);
+    (tower_proof.header.body.transferred > max_value).then(|| tower_proof.clone())
+}
+
 impl LedgerState {
-    /// Returns the fee, or `None` if the response has no effect. A replacement must gain the author more than its fee, so
-    /// whoever holds many responses cannot spend the author's funds with them.
+    /// Returns the fee, or `None` if the response has no effect.
     pub(crate) fn check_watchtower_response(
         &self,
         author: &NodeId,
@@ -30,29 +80,18 @@ impl LedgerState {
         match channel.status {
             ChannelStatus::Open => Err(format!("channel {scid} is open")),
             ChannelStatus::Closing { has_submitted, dispute_end, .. } if !has_submitted[side.index()] => {
-                let (submissions, fee) = (&*self.disputes[&scid], self.parameters.transaction_fee_msat);
-                let mut replaced = submissions.clone();
-                replaced[side.index()] = evidence.to_channel_evidence(side);
                 if tick >= dispute_end {
-                    Err(format!("the dispute window of channel {scid} ended at tick {dispute_end}"))
-                } else if submissions[side.index()] == create_empty_evidence(scid) {
-                    Ok((replaced != *submissions).then_some(Msat::ZERO))
-                } else if self.compute_min_gain(&replaced, side)
-                    > self.compute_min_gain(submissions, side) + i128::from(fee.0)
-                {
-                    self.check_credit(author, fee)
-                } else {
-                    Ok(None)
+                    return Err(format!("the dispute window of channel {scid} ended at tick {dispute_end}"));
+                }
+                let (submissions, fee) = (&self.disputes[&scid], self.parameters.transaction_fee_msat);
+                let is_registered = |lock: &HashLock| self.is_registered_in_time(lock);
+                match compute_response_fee(channel.compute_funding(), submissions, side, evidence, fee, is_registered) {
+                    Some(fee) if fee > Msat::ZERO => self.check_credit(author, fee),
+                    fee => Ok(fee),
                 }
             }
             _ => Ok(None),
         }
-    }
-
-    /// Returns what `side` is owed by `submissions`, less what it owes if its peer registers every HTLC that it can claim.
-    fn compute_min_gain(&self, submissions: &[ChannelEvidence; 2], side: Side) -> i128 {
-        select_paid_proof(submissions, side.opposite(), |lock| self.is_registered_in_time(lock)).0
-            - select_paid_proof(submissions, side, |_| true).0
     }
 
     pub(crate) fn record_watchtower_response(&mut self, author: &NodeId, scid: Scid, evidence: &PeerEvidence) {
@@ -60,20 +99,5 @@ impl LedgerState {
         self.transaction_counts.dispute_response += 1;
         self.disputes.get_mut(&scid).expect("the channel is closing")[side.index()] =
             evidence.to_channel_evidence(side);
-    }
-
-    /// Makes room for the first `evidence` of `side` itself. Returns the watchtower's proof if that is certainly worth more,
-    /// as after a restore from a backup.
-    pub(crate) fn take_watchtower_proof(
-        &mut self,
-        scid: Scid,
-        side: Side,
-        evidence: &ChannelEvidence,
-    ) -> Option<Proof> {
-        let stored = replace(&mut self.disputes.get_mut(&scid)?[side.index()], create_empty_evidence(scid));
-        let [tower_proof, own_proof] = [&stored, evidence].map(|evidence| &evidence[side.opposite().index()].proof);
-        let amounts = own_proof.htlcs.iter().map(|htlc| htlc.amount);
-        let max_value = amounts.fold(own_proof.header.body.transferred, Msat::saturating_add);
-        (tower_proof.header.body.transferred > max_value).then(|| tower_proof.clone())
     }
 }

@@ -27,6 +27,7 @@ mod standby;
 mod state;
 mod suites;
 mod transitions;
+mod watchtowers;
 
 pub use check::{Check, CheckResult, Violation};
 pub use mutants::list_mutants;

@@ -24,6 +24,7 @@ pub fn list_mutants() -> Vec<Box<dyn Check>> {
         checks.push(Box::new(CarrierModel { is_payer_honest, removed_rule: Some(rule) }));
     }
     checks.extend(crate::parallel_channels::list_mutants());
+    checks.extend(crate::watchtowers::list_mutants());
     checks.extend(crate::reservations::list_mutants());
     checks.extend(crate::splices::list_mutants());
     checks.extend(crate::standby::list_mutants());

@@ -97,6 +97,7 @@ pub fn list_quick_checks() -> Vec<Box<dyn Check>> {
     .into_iter()
     .chain(crate::deadlines::list_quick_checks())
     .chain(crate::parallel_channels::list_quick_checks())
+    .chain(crate::watchtowers::list_quick_checks())
     .chain(crate::parts::list_quick_checks())
     .chain(crate::standby::list_quick_checks())
     .collect()
@@ -353,6 +354,7 @@ pub fn list_full_checks() -> Vec<Box<dyn Check>> {
     .chain(crate::deadlines::list_full_checks())
     .chain(crate::parts::list_full_checks())
     .chain(crate::standby::list_full_checks())
+    .chain(crate::watchtowers::list_full_checks())
     .collect()
 }
 

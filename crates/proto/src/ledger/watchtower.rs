@@ -8,7 +8,7 @@ use crate::{
     proof::{ChannelEvidence, DirectionEvidence, Proof, Release, Signed},
 };
 
-/// The peer's newest proof and release of a channel. Neither can lower the node's payout, however old it is.
+/// The peer's newest proof and release of a channel. Neither can cost the node what it is owed, however old it is.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct PeerEvidence {
     pub proof: Proof,

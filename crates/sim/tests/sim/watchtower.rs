@@ -4,7 +4,7 @@ use sablewire_api::HoldAction::{Fail, Settle, Wait};
 use sablewire_proto::{
     Msat,
     ledger::{ChannelStatus, Operation},
-    proof::{DirectionEvidence, Signed},
+    proof::{DirectionEvidence, ProofHeader, Signed},
 };
 use sablewire_scenario::FaultAction::{Kill, StaleDisk};
 use sablewire_sim::{
@@ -151,4 +151,24 @@ fn replacement_costs_a_fee_only_if_it_raises_the_payout() {
         assert_eq!(initial_balance - get_account_balance(&world), Msat(expected_fee_count * fee.0));
         assert_eq!(wait_for_gain(&mut world), Msat(3 * AMOUNT.0));
     }
+}
+
+/// Beside B's first evidence, the newer of two responses raises nothing, so the ledger keeps the older one.
+#[test]
+fn closer_cannot_replace_its_evidence_after_a_response() {
+    let mut world = start_with_cheater();
+    let copies = pay_watched_node(&mut world, 3);
+    let outage_ms = get_dispute_window_ms(&world) + 20_000;
+    world.inject_fault(A, Kill, outage_ms);
+    let mut evidence = sign_evidence(&world, B, AB);
+    submit_force_close(&mut world, B, evidence.clone());
+    wait_until(&mut world, |world| !is_open(world, AB));
+    for index in [0, 2] {
+        submit_response(&mut world, C, &copies[index][&(A, AB)]);
+        world.run_for(500);
+    }
+    let header = ProofHeader { sequence: 1000, transferred: Msat::ZERO, ..evidence[1].proof.header.body };
+    evidence[1].proof.header = Signed::new(header, &world.get_keyring(B), &world.network_id);
+    submit_force_close(&mut world, B, evidence);
+    assert_eq!(wait_for_gain(&mut world), Msat(3 * AMOUNT.0));
 }
