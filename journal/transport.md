@@ -50,4 +50,6 @@ Sessions with the ledger [had AES-GCM-SIV](ledger-fault-tests.md#the-forgery-aft
 | 200 | 204 | 506 | 832 | 1,050 |
 | 1,150 | 430 | 1,086 | 1,041 | 1,696 |
 
-A hop has about one frame of each size, which adds about 1 µs to some 400. The main figure was not measured for that. All connections now have AES-GCM-SIV, and the rule about the responder is gone.
+That predicts 1 µs more for a hop, and the prediction was wrong too. Two pairs of simultaneous runs of `mission` with 150 nodes and a host daemon, on four shared cores, were sampled with `perf`. The functions of the cipher and of `snow`
+took 17.7 and 17.0 µs of a hop with AES-GCM in a release build, and 14.1 and about 14.5 µs with AES-GCM-SIV in the profile `quick`. A likely cause is that a node wakes with cold caches, and the AVX-512 code of AES-GCM is large.
+The main figure was not measured. All connections now have AES-GCM-SIV, and the rule about the responder is gone.
