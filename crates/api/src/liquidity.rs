@@ -1,6 +1,6 @@
 //! The requests that move a node's funds between its ledger account and its channels.
 
-use sablewire_proto::{Msat, Scid};
+use sablewire_proto::{Msat, Scid, Timestamp};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +38,9 @@ pub struct RebalanceRequest {
     pub method: Option<RebalanceMethod>,
     /// A repeated request with the same key completes the first one, and moves nothing more.
     pub idempotency_key: Option<String>,
+    /// When `idempotency_key` was first used. A key from before a data loss is refused if it may have made a circular payment.
+    /// The default is a day ago.
+    pub key_created_at_ms: Option<Timestamp>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

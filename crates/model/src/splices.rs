@@ -28,8 +28,8 @@ const B: usize = 1;
 enum Rule {
     /// A spends a deposit only after B has seen it.
     DepositAwaitsAcknowledgement,
-    /// A session starts only if both ends have seen the same splices.
-    SessionNeedsEqualCounts,
+    /// A starts a session only if it has seen or reserved every withdrawal that B has seen.
+    SessionNeedsKnownWithdrawals,
     /// A does not spend what it may still withdraw.
     WithdrawerReserves,
     /// B's `Reestablish` repeats that reservation.
@@ -130,7 +130,7 @@ pub(crate) fn create_check(is_withdrawer_honest: bool, max_consent_count: u64) -
 pub(crate) fn list_mutants() -> [Box<dyn Check>; 13] {
     [
         (Rule::DepositAwaitsAcknowledgement, true),
-        (Rule::SessionNeedsEqualCounts, true),
+        (Rule::SessionNeedsKnownWithdrawals, true),
         (Rule::WithdrawerReserves, true),
         (Rule::SessionRepeatsReservation, true),
         (Rule::UnfundedProofIsDropped, true),
@@ -237,10 +237,21 @@ impl SpliceModel {
 
     fn start_session(&self, state: &mut State, claims_gap: bool) -> Option<()> {
         let [withdrawer, peer] = state.views;
-        if withdrawer.totals.count != peer.totals.count && self.has_rule(Rule::SessionNeedsEqualCounts) {
+        let unseen_amount = peer.totals.withdrawn[A].saturating_sub(withdrawer.totals.withdrawn[A]);
+        if i128::from(unseen_amount.0) > withdrawer.compute_reserved_amount()
+            && self.is_withdrawer_honest
+            && self.has_rule(Rule::SessionNeedsKnownWithdrawals)
+        {
             return None;
         }
-        (state.is_session_active, state.acknowledged_deposits) = (true, withdrawer.totals.deposited[A]);
+        // With unequal counts, B refuses a rebuild and a proof that it finds unfunded, and A refuses with a stale disk.
+        let is_stale =
+            state.signed < state.transferred[A] || (state.is_restored && state.signed > state.transferred[A]);
+        let is_peer_behind = compute_balances(&peer.totals, [state.signed, state.transferred[B]])[A] < 0;
+        if withdrawer.totals.count != peer.totals.count && (claims_gap || is_stale || is_peer_behind) {
+            return None;
+        }
+        (state.is_session_active, state.acknowledged_deposits) = (true, peer.totals.deposited[A]);
         if self.has_rule(Rule::SessionRepeatsReservation) {
             state.views[A].reserve_funds(peer.reservation);
         }

@@ -132,8 +132,11 @@ impl WithdrawalReservation {
 /// The part of a `Reestablish` that concerns splices.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct SpliceStatus {
-    /// The splices that the ledger has shown the sender. A session starts only with equal counts.
+    /// The splices that the ledger has shown the sender. A rebuild needs equal counts.
     pub count: u64,
+    /// The sums of the receiver's own splices among them.
+    pub deposited: Msat,
+    pub withdrawn: Msat,
     /// What the sender reserves of the receiver's balance.
     pub reservation: WithdrawalReservation,
 }

@@ -104,6 +104,12 @@ impl Api {
         if has_payment {
             payment = Some(self.get_payment(rebalance.payment_key.clone(), true).await?);
         } else if !has_withdrawn && method != Some(RebalanceMethod::Splice) {
+            if rebalance.request.idempotency_key.is_some() {
+                let (scids, created_at) = ([from_scid, to_scid], rebalance.request.key_created_at_ms);
+                self.driver
+                    .call(move |driver| Ok(driver.switch.check_unknown_circular_key(scids, created_at)?))
+                    .await?;
+            }
             let limit = if may_splice { fee_limit.min(splice_fee.saturating_sub(Msat(1))) } else { fee_limit };
             payment = self.pay_circular_route(&rebalance, limit).await?;
         }

@@ -58,7 +58,7 @@ pub enum HopPayload {
         #[borsh(serialize_with = "write_short_amount", deserialize_with = "read_short_amount")]
         amount: Msat,
         payment_id: PaymentId,
-        /// Sent as 0, and ignored.
+        /// [`Self::DEADLINE_IS_EXPIRY`]. Other bits are sent as 0, and ignored.
         flags: u8,
     } = 3,
 }
@@ -66,6 +66,8 @@ pub enum HopPayload {
 impl HopPayload {
     /// The sender would rather try another route than wait for a next node that is stalled or slow.
     pub const AVOID_SLOW_PEER: u8 = 1;
+    /// One route would have had no claim deadline, so that of these parts is the expiry of their last hop.
+    pub const DEADLINE_IS_EXPIRY: u8 = 1;
 
     /// Returns the hash and the secret of the invoice that a last hop names.
     pub fn find_invoice(&self) -> Option<(PaymentHash, PaymentSecret)> {

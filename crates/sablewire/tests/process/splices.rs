@@ -145,3 +145,32 @@ fn concurrent_repeats_of_a_rebalance_have_one_result() {
     }
     assert_eq!(get_local_balance(bob, to_scid), balance_msat + 5000);
 }
+
+#[test]
+fn circular_rebalance_is_not_repeated_after_a_data_loss() {
+    let mut network = Network::start();
+    let request = json!({"peer": network.alice.node_id, "capacity_msat": CAPACITY_MSAT});
+    let to_scid = get_integer(&network.carol.post("/v1/channels", request), "/scid");
+    network.nodes().into_iter().for_each(|node| node.wait_for_channels(2));
+    let [from_text, to_text] = [network.scids[0], to_scid].map(|scid| scid.to_string());
+    let arguments = ["rebalance", &from_text, &to_text, "1000000", "--fee-limit-msat", "5000"];
+    let keyless_arguments = [&arguments[..], &["--method", "circular"]].concat();
+    let keyed_arguments = [&keyless_arguments[..], &["--idempotency-key", "first"]].concat();
+    wait_until("the graph has the circle", || {
+        network.alice.get(&format!("/v1/graph/channels/{to_scid}")).to_string().matches("base_fee_msat").count() == 2
+    });
+    network.alice.run_command(&["backup", "alice.backup"]);
+    network.alice.run_command(&keyed_arguments);
+    network.wait_until_drained();
+
+    let alice = &mut network.alice;
+    alice.process = None;
+    std::fs::remove_dir_all(&alice.config.data_directory).unwrap();
+    alice.run_command(&["restore", "alice.backup"]);
+    alice.restart();
+    alice.wait_for_channels(2);
+    assert_command_fails(&alice.directory, &keyed_arguments, 2, "may have made a circular payment before a data loss");
+    assert_eq!(get_local_balance(alice, to_scid), 1_000_000);
+    alice.run_command(&keyless_arguments);
+    wait_until("the second amount has arrived", || get_local_balance(alice, to_scid) == 2_000_000);
+}

@@ -159,3 +159,23 @@ fn fees_follow_the_balance_at_most_once_a_minute() {
     wait_until(&mut world, |world| get_fees(world) == (1000, 100));
     assert_eq!(get_ledger_fees(&world, B), Msat(3000));
 }
+
+#[test]
+fn restored_node_returns_to_the_fees_of_its_operator() {
+    // The backup precedes the raise, or is from its first level. The last case has no backup.
+    for (action, earlier_count) in
+        [(FaultAction::StaleDisk, 0), (FaultAction::StaleDisk, 7), (FaultAction::EmptyDisk, 0)]
+    {
+        let mut world = start_line_with(|config| config.max_fee_multiplier = 5);
+        send_payments(&mut world, &[A, B, C], LARGE_AMOUNT, earlier_count);
+        world.back_up_disk(B);
+        send_payments(&mut world, &[A, B, C], LARGE_AMOUNT, 9 - earlier_count);
+        world.run_for(61_000);
+        assert_eq!(get_fees(&world), (5000, 500));
+        world.inject_fault(B, action, 0);
+        world.run_for(2000);
+        send_payments(&mut world, &[C, B, A], LARGE_AMOUNT, 8);
+        world.run_for(130_000);
+        assert_eq!(get_fees(&world), (1000, 100), "{action:?} after {earlier_count} payments");
+    }
+}

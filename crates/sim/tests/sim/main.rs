@@ -24,7 +24,6 @@ mod jamming;
 mod keysend;
 mod known_deadline_issues;
 mod known_issues;
-mod known_liquidity_issues;
 mod known_payment_issues;
 mod known_recovery_issues;
 mod known_restore_issues;

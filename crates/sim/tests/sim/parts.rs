@@ -190,3 +190,51 @@ fn incomplete_sets_take_a_bounded_share_of_the_slots_of_a_shop() {
         assert_eq!((view.status, view.attempt_count), (PaymentStatus::Settled, 1));
     }
 }
+
+/// A and E pay at most `AMOUNT` over each of their channels to B and C.
+fn start_narrow_diamond() -> World {
+    let mut scenario = build_scenario(&[&DIAMOND[..], &[[E, B], [E, C]]].concat());
+    for index in [0, 2, 4, 5] {
+        scenario.topology.channels[index].policies[0].max_in_flight_msat = AMOUNT;
+    }
+    World::new(&scenario, WorldConfig::new(TICK_MS, Default::default())).unwrap()
+}
+
+/// E has the invoice too, and delivers only one of its two parts.
+#[test]
+fn incomplete_set_of_another_payer_does_not_block_its_invoice() {
+    let mut world = start_narrow_diamond();
+    let request = InvoiceRequest { amount_msat: Msat(3 * AMOUNT.0 / 2), ..InvoiceRequest::default() };
+    let invoice = create_invoice(&mut world, D, request);
+    world.set_interceptor(|_, envelope| {
+        (envelope.source, envelope.target) != (E, C)
+            || !matches!(envelope.payload, Payload::Peer(PeerMessage::Update(_)))
+    });
+    pay_with_retries(&mut world, E, &invoice).unwrap();
+    wait_until(&mut world, |world| world.find_switch(D).unwrap().list_htlcs().count() == 1);
+    pay_with_retries(&mut world, A, &invoice).unwrap();
+    let view = wait_for_result(&mut world, &invoice, 300);
+    assert_eq!((view.status, view.attempt_count, view.routes.len()), (PaymentStatus::Settled, 1, 2), "{view:?}");
+    world.run_for(2000);
+    assert_eq!(get_totals(&world, D).received_msat, invoice.amount_msat);
+}
+
+#[test]
+fn receiver_without_the_ledger_takes_parts_as_it_takes_one_route() {
+    // It refuses a first attempt with a claim deadline. The claim window of the largest amount leaves no room for one.
+    for (start_world, amount_msat, expected_counts) in [
+        (start_diamond as fn() -> World, AMOUNT, (2, 1)),
+        (start_narrow_diamond, Msat(3 * AMOUNT.0 / 2), (2, 2)),
+        (start_diamond, LARGE_AMOUNT, (1, 2)),
+    ] {
+        let mut world = start_world();
+        world.run_for(100);
+        let invoice = create_invoice(&mut world, D, InvoiceRequest { amount_msat, ..InvoiceRequest::default() });
+        world.partition_hosts(D, sablewire_sim::LEDGER, 10_000);
+        world.run_for(3000);
+        pay_with_retries(&mut world, A, &invoice).unwrap();
+        let view = wait_for_result(&mut world, &invoice, 1000);
+        assert_eq!((view.status, (view.attempt_count, view.routes.len())), (PaymentStatus::Settled, expected_counts));
+        assert_promises(&mut world);
+    }
+}

@@ -1,6 +1,6 @@
 //! Deposits into open channels and withdrawals from them.
 
-use sablewire_api::{HoldAction, PaymentStatus};
+use sablewire_api::{HoldAction, InvoiceRequest, PaymentStatus};
 use sablewire_proto::{
     Msat, Scid,
     ledger::{LedgerRequest, Operation},
@@ -191,4 +191,26 @@ fn withdrawal_that_the_peer_never_answers_frees_its_funds() {
     assert_promises(&mut world);
     assert!(!is_applied(&world, A, nonce));
     assert_eq!(world.compute_coverage().get_count(sablewire_sim::Situation::RejectedSplice), 1);
+}
+
+#[test]
+fn node_without_the_ledger_reconnects_a_spliced_channel() {
+    let mut world = start_network(&[[A, B]], |_| {});
+    world.run_for(100);
+    world.partition_hosts(B, sablewire_sim::LEDGER, 8000);
+    complete_splice(&mut world, A, AB, AMOUNT, false);
+    reconnect_hosts(&mut world, A, B);
+    world.run_for(2000);
+    let pay_amount = |world: &mut World, amount_msat| {
+        let invoice = create_invoice(world, B, InvoiceRequest { amount_msat, ..InvoiceRequest::default() });
+        pay_invoice(world, &[A, B], &invoice, None);
+        world.run_for(1000);
+        world.find_switch(A).unwrap().find_payment_by_hash(&invoice.payment_hash).unwrap().status
+    };
+    assert_eq!(pay_amount(&mut world, DEPOSIT), PaymentStatus::Settled);
+    // The deposit is spendable only once B has seen it.
+    assert_eq!(pay_amount(&mut world, AMOUNT), PaymentStatus::Failed);
+    world.run_for(10_000);
+    assert_eq!(pay_amount(&mut world, AMOUNT), PaymentStatus::Settled);
+    assert_promises(&mut world);
 }

@@ -31,8 +31,9 @@ impl Switch {
             if (link.info().record.nodes, link.info().record.deposits) != (record.nodes, record.deposits) {
                 return;
             }
-            let previous_splices = link.info().record.splices;
+            let (previous_splices, previous_policy) = (link.info().record.splices, link.info().policy);
             self.state.links.get_mut(scid).set_record(record);
+            self.recognize_raised_fees(scid, previous_policy);
             if self.state.links.get(scid).info().record.splices != previous_splices {
                 self.follow_splices(scid, previous_splices);
             }
@@ -40,6 +41,7 @@ impl Switch {
             self.state.set_link_info(LinkInfo::new(record, side, self.context.config.default_policy));
             self.state.recovery.add_channel(scid);
             self.book_channel_open(scid);
+            self.recognize_raised_fees(scid, self.context.config.default_policy);
             // The graph has the peer's address.
             self.request_heartbeat();
         }

@@ -165,8 +165,10 @@ impl Switch {
         {
             return self.record_data_loss(scid);
         }
-        // The ends would disagree on which proofs are funded. The one that lacks a splice reconnects once it has it.
-        if message.splices.count != self.state.links.get(scid).channel().splices.count {
+        // The end that lacks a splice reconnects once it has it.
+        if message.splices.count != self.state.links.get(scid).channel().splices.count
+            && !self.can_resume_across_splices(&message)
+        {
             return self.register_lost_payments(scid, &message.received_settles);
         }
         if message.has_agreed_to_close {

@@ -8,10 +8,11 @@ use sablewire_proto::{
     splice::{
         Splice, SpliceMessage, SpliceTotals, Withdrawal, WithdrawalConsent, WithdrawalRefusal, WithdrawalReservation,
     },
+    wire::Reestablish,
 };
 
 use super::commands::validate_amount;
-use crate::{Switch, channel::Session, ledger::Purpose, runtime::Output};
+use crate::{Switch, channel::Session, ledger::Purpose, recovery::plan_rebuild, runtime::Output};
 
 /// A withdrawal expires after this time plus `WITHDRAWAL_LIFETIME_TICKS`.
 const WITHDRAWAL_LIFETIME_MS: u64 = 5000;
@@ -178,6 +179,17 @@ impl Switch {
         }
     }
 
+    /// Returns whether the peer's `message` can start a session although one end has not seen the last splices. Such a session
+    /// only continues an earlier one, which had that state too. In a rebuild the ends would disagree on which proofs are funded.
+    pub(super) fn can_resume_across_splices(&self, message: &Reestablish) -> bool {
+        let (scid, circuits, recovery) = (message.scid, &self.state.circuits, &self.state.recovery);
+        let (link, has_parallel_channel) = (self.state.links.get(scid), self.has_parallel_channel(scid));
+        link.knows_own_withdrawals(&message.splices)
+            && !recovery.is_channel_stale(scid)
+            && !link.is_peer_behind(message)
+            && matches!(plan_rebuild(&self.context, link, circuits, recovery, message, has_parallel_channel), Ok(None))
+    }
+
     /// Handles a record of the channel `scid` whose splices differ from the `previous` ones.
     pub(super) fn follow_splices(&mut self, scid: Scid, previous: SpliceTotals) {
         self.book_splices(scid, previous);
@@ -191,7 +203,7 @@ impl Switch {
             .map(|(current, previous)| current[1 - peer_index] - previous[1 - peer_index]);
         self.record_spliced_funds(scid, deposited, withdrawn);
         let link = self.state.links.get(scid);
-        if let Session::Reestablishing { .. } = link.session() {
+        if matches!(link.session(), Session::Reestablishing { .. }) || link.is_session_provisional() {
             self.disconnect_peer(scid, "a splice has outdated the reestablish message");
         } else if totals.deposited[peer_index] != previous.deposited[peer_index] {
             link.send_splice_message(&mut self.context, SpliceMessage::DepositsSeen(totals.deposited[peer_index]));

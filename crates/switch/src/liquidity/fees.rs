@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_proto::{Msat, Scid, graph::ChannelPolicy};
 
+use super::REVIEW_DELAY_MS;
 use crate::Switch;
 
 /// The least time between two changes of a channel's fees, each of which is a ledger transaction and a graph update.
@@ -51,6 +52,28 @@ fn select_level(balance: Msat, deficit: Msat, current_level: u8) -> u8 {
 }
 
 impl Switch {
+    /// Call it after the ledger's record has replaced `previous_policy`, as it does after a data loss. New fees that are a
+    /// level above the operator's last known ones were raised by the lost period, and are not the operator's.
+    pub(crate) fn recognize_raised_fees(&mut self, scid: Scid, previous_policy: ChannelPolicy) {
+        let max_multiplier = self.context.config.liquidity.max_fee_multiplier;
+        let [previous_fees, fees] =
+            [&previous_policy, &self.state.links.get(scid).info().policy].map(Fees::from_policy);
+        if fees == previous_fees {
+            return;
+        }
+        let table = &mut self.state.liquidity;
+        let raised = table.find(scid).and_then(|channel| channel.raised_fees);
+        let operator_fees = raised
+            .filter(|raised| raised.current_fees == previous_fees)
+            .map_or(previous_fees, |raised| raised.operator_fees);
+        let mut levels = 1..=LEVEL_PERCENTAGES.len() as u8;
+        if let Some(level) = levels.find(|level| operator_fees.raise_to_level(*level, max_multiplier) == fees) {
+            table.get_mut(scid).raised_fees = Some(RaisedFees { operator_fees, current_fees: fees, level });
+            table.watch_channel(scid);
+            table.schedule_review(&mut self.context, REVIEW_DELAY_MS);
+        }
+    }
+
     /// Returns whether the fees of the channel `scid` are raised, or have yet to be.
     pub(super) fn adjust_fees(&mut self, scid: Scid) -> bool {
         let Some(balance) = self.find_unsettled_balance(scid) else { return false };

@@ -36,12 +36,18 @@ impl Switch {
     }
 
     /// Checks that this node could register the opening of `htlc`, of the channel `scid`, if that has a claim deadline.
-    pub(super) fn check_deadline(&self, record: &InvoiceRecord, scid: Scid, htlc: &Htlc) -> Result<(), FailureCode> {
+    pub(super) fn check_deadline(
+        &self,
+        record: &InvoiceRecord,
+        scid: Scid,
+        htlc: &Htlc,
+        is_deadline_expiry: bool,
+    ) -> Result<(), FailureCode> {
         if htlc.lock.hash.claim_deadline().is_none() {
             return Ok(());
         }
         if record.lock_terms.get_request().min_claim_window_ms.is_none()
-            || !self.ledger.is_answering()
+            || (!self.ledger.is_answering() && !is_deadline_expiry)
             || (!htlc.lock.hash.is_part() && self.exceeds_exposure_limit(scid, htlc.amount))
         {
             return Err(FailureCode::DeadlineRefused);
@@ -70,8 +76,10 @@ impl Switch {
 
     /// Checks that an opening of the invoice `index` for `lock`, which has a claim deadline, could still be registered.
     pub(super) fn check_claim_window(&self, index: u64, lock: HashLock) -> Result<(), CommandError> {
+        let is_deadline_expiry =
+            lock.hash.is_part() && self.state.invoices.get_parts(index).is_some_and(|parts| parts.is_deadline_expiry);
         // The estimate overtakes a paused ledger, so neither refusal is final.
-        if !self.ledger.is_answering() {
+        if !self.ledger.is_answering() && !is_deadline_expiry {
             Err(CommandError::Unavailable("the ledger is unreachable".into()))
         } else if is_deadline_out_of_range(&self.context, lock, self.compute_claim_window_ms(index)) {
             Err(CommandError::Unavailable(format!("the claim deadline at tick {} is too soon", lock.deadline())))

@@ -71,12 +71,15 @@ impl Switch {
             && (matches!(record.state, InvoiceState::Open | InvoiceState::OutcomeUnknown)
                 || may_be_replaced
                 || state.invoices.is_provisionally_cancelled(index));
+        let is_deadline_expiry = htlc.lock.hash.is_part()
+            && matches!(payload, HopPayload::ReceiveByDeadline { flags, .. } if flags & HopPayload::DEADLINE_IS_EXPIRY != 0);
         let result = limit_check
             .and_then(|()| check_acceptance(&self.context, &record, &htlc, self.is_retry(&record, &htlc, payment_id)))
-            .and_then(|()| self.check_deadline(&record, key.scid, &htlc));
+            .and_then(|()| self.check_deadline(&record, key.scid, &htlc, is_deadline_expiry));
         let result = result.and_then(|()| {
             if htlc.lock.hash.is_part() {
-                return self.collect_part(&record, key, &htlc, PartTerms { total, payment_id, may_be_claimed });
+                let terms = PartTerms { total, payment_id, is_deadline_expiry, may_be_claimed };
+                return self.collect_part(&record, key, &htlc, terms);
             }
             self.state.invoices.accept_htlc(&mut self.context, &record, key, &htlc, payment_id);
             Ok(())

@@ -4,13 +4,13 @@ use std::mem::replace;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_api::CommandError;
-use sablewire_proto::{Timestamp, invoice::Invoice};
+use sablewire_proto::{Scid, Timestamp, invoice::Invoice};
 
 use crate::{
     Switch,
     recovery::LostPeriod,
     runtime::{Clock, NodeTime},
-    sending::{MAX_CLOCK_SKEW_MS, PaymentState},
+    sending::{MAX_CLOCK_SKEW_MS, MAX_REPEAT_DELAY_MS, PaymentState},
 };
 
 /// When the node first had a grant after its last data loss.
@@ -55,6 +55,31 @@ impl Switch {
             return Err(CommandError::Conflict(message.into()));
         }
         Ok(())
+    }
+
+    /// Fails if a key that this node lacks may belong to a lost payment around a circle, over the own channels `scids`.
+    pub fn check_unknown_circular_key(
+        &self,
+        scids: [Scid; 2],
+        created_at: Option<Timestamp>,
+    ) -> Result<(), CommandError> {
+        let (clock, recovery) = (&self.context.clock, &self.state.recovery);
+        let created_at = created_at.unwrap_or(Timestamp(clock.wall_time().0.saturating_sub(MAX_REPEAT_DELAY_MS)));
+        if self.recovery_session.granted_at.is_some_and(|time| created_at >= clock.to_wall_time(time)) {
+            Ok(())
+        } else if self.has_known_loss() && created_at < recovery.lost_period().end {
+            let message = "idempotency_key may have made a circular payment before a data loss; to move the amount anyway, \
+                           repeat the request without a key";
+            Err(CommandError::Conflict(message.into()))
+        // The payment has changed both channels, so either peer would reveal its loss.
+        } else if !scids.iter().any(|scid| recovery.is_verified(*scid)) {
+            Err(CommandError::Unavailable(format!(
+                "the peers of channels {} and {} are not connected",
+                scids[0], scids[1]
+            )))
+        } else {
+            Ok(())
+        }
     }
 
     /// Stores the time of this process's grant, if it is the first process after a loss. It does so once, so that a later

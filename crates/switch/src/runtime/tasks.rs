@@ -33,7 +33,7 @@ impl Switch {
                 }
                 Task::ReviewPeers => self.review_peers(),
                 Task::Invoice { index } => self.end_hold(index),
-                Task::IncompleteSet { index } => self.fail_incomplete_set(index),
+                Task::IncompleteSet { set_id } => self.fail_incomplete_set(set_id),
                 Task::Payment { index } => self.advance_payment(index),
                 Task::SendWindow => state.payments.wake_window_waiters(context),
                 Task::DelayedPayments => state.payments.wake_delayed_payments(context),

@@ -19,7 +19,7 @@ pub(crate) enum Task {
     Keepalive,
     ReviewPeers,
     Invoice { index: u64 },
-    IncompleteSet { index: u64 },
+    IncompleteSet { set_id: u64 },
     Payment { index: u64 },
     SendWindow,
     DelayedPayments,

@@ -13,7 +13,7 @@ use sablewire_proto::{
 use crate::{Switch, receiving::compute_default_claim_window_ms};
 
 /// A keyed request may repeat one from this long ago, which a data loss has dropped. Its failure is then an unknown outcome.
-const MAX_REPEAT_DELAY_MS: u64 = 86_400_000;
+pub(crate) const MAX_REPEAT_DELAY_MS: u64 = 86_400_000;
 /// Exceeds the longest `timeout_seconds`. The node keeps the key for at least this long.
 const LIFETIME_MS: u64 = 2 * 86_400_000;
 

@@ -14,6 +14,7 @@ mod requests;
 
 pub(crate) use jobs::DeferredAttempts;
 pub use jobs::{JobKind, JobMode, PaymentJob, PaymentJobOutcome};
+pub(crate) use keysend::MAX_REPEAT_DELAY_MS;
 pub(crate) use outcomes::{handle_attempt_failure, handle_attempt_fulfill, handle_attempt_settle};
 pub(crate) use own_settle_table::{OwnSettle, OwnSettleTable};
 pub(crate) use payments::*;

@@ -1,5 +1,7 @@
+use std::time::UNIX_EPOCH;
+
 use sablewire_api::{RebalanceMethod, RebalanceRequest};
-use sablewire_proto::{Msat, Scid};
+use sablewire_proto::{Msat, Scid, Timestamp};
 
 use super::transfer::generate_key;
 use crate::{failure::CommandResult, node_connection::NodeConnection, output::OutputFormat};
@@ -38,8 +40,18 @@ pub fn run(arguments: Arguments) -> CommandResult {
         Method::Splice => RebalanceMethod::Splice,
         Method::Circular => RebalanceMethod::Circular,
     });
+    let now = Timestamp(UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
+    let key_created_at_ms = idempotency_key.is_none().then_some(now);
     let idempotency_key = Some(idempotency_key.unwrap_or_else(generate_key));
-    let request = RebalanceRequest { from_scid, to_scid, amount_msat, fee_limit_msat, method, idempotency_key };
+    let request = RebalanceRequest {
+        from_scid,
+        to_scid,
+        amount_msat,
+        fee_limit_msat,
+        method,
+        idempotency_key,
+        key_created_at_ms,
+    };
     let result = arguments.node.call_api(async |client| client.rebalance_channels(&request).await)?;
     let columns = &[
         ("METHOD", "/method"),

@@ -13,6 +13,8 @@ pub(crate) struct InvoiceParts {
     pub paid_amount: Msat,
     /// Bounds the invoice's claim window, for which the deadline of the accepted set may have no room.
     pub max_claim_window_ms: u64,
+    /// The accepted set stands in for an HTLC without a claim deadline, and is revealed to while the ledger is away.
+    pub is_deadline_expiry: bool,
     /// The parts of the accepted set that still have a record. The invoice's state names one of them.
     pub keys: Vec<HtlcKey>,
 }
@@ -28,10 +30,10 @@ impl InvoiceRegistry {
         }
     }
 
-    /// Precedes `accept_htlc` for the last of the parts `keys`.
-    pub fn record_accepted_parts(&mut self, index: u64, total: Msat, max_claim_window_ms: u64, keys: Vec<HtlcKey>) {
+    /// Precedes `accept_htlc` for the last of `parts`. It keeps the invoice's `paid_amount`.
+    pub fn record_accepted_parts(&mut self, index: u64, parts: InvoiceParts) {
         let paid_amount = self.get_parts(index).map_or(Msat::ZERO, |parts| parts.paid_amount);
-        self.restore_parts(index, InvoiceParts { total, paid_amount, max_claim_window_ms, keys });
+        self.restore_parts(index, InvoiceParts { paid_amount, ..parts });
     }
 
     /// Records that a part has paid `amount` for the invoice `index`. Returns false if that was settled already.

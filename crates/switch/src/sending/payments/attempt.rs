@@ -70,7 +70,10 @@ impl PlannedAttempt {
         self.route.hops.iter().map(|hop| (hop.scid, hop.payee)).collect()
     }
 
-    pub(super) fn with_lock_hash(self, lock_hash: LockHash) -> Self {
+    pub(super) fn into_part(mut self, lock_hash: LockHash, receiver_flags: u8) -> Self {
+        if let Some((_, HopPayload::ReceiveByDeadline { flags, .. })) = self.route.payloads.last_mut() {
+            *flags = receiver_flags;
+        }
         Self { lock_hash, ..self }
     }
 

@@ -128,11 +128,6 @@ impl OutboundPayments {
 }
 
 impl ActivePayment {
-    /// Returns whether the receiver has refused a claim deadline, and the next attempt can do without one.
-    pub(super) fn is_deadline_refused(&self) -> bool {
-        self.deadline_history.is_refused && self.deadline_terms.timeout_seconds.is_none()
-    }
-
     pub(super) fn has_missed_deadline(&self) -> bool {
         self.deadline_history.missed_count > 0
     }

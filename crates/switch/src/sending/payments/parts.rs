@@ -45,6 +45,9 @@ pub(crate) struct PartSet {
     /// Of the receiver's onion layers. Without it no part is replaced, as after a restart.
     #[borsh(skip)]
     pub(super) payment_id: Option<PaymentId>,
+    /// One route would have had no claim deadline.
+    #[borsh(skip)]
+    pub(super) is_deadline_expiry: bool,
     #[borsh(skip)]
     pub(super) ending: Ending,
 }

@@ -7,7 +7,7 @@ use sablewire_api::ForwardError;
 use sablewire_proto::{
     AttemptSecret, LockHash, Msat, Scid, Timestamp,
     lock::{ClaimDeadline, LockKind},
-    onion::{BuildResult, FailureCode},
+    onion::{BuildResult, FailureCode, HopPayload},
     proof::HashLock,
 };
 use sablewire_routing::{AttemptKind, Limit, MAX_PART_COUNT, RouteHop, RouteQuery, Router, is_evidently_likely};
@@ -101,7 +101,6 @@ impl ActivePayment {
             && self.deadline_terms.min_claim_window_ms.is_some()
             && self.terms.route.is_none()
             && matches!(self.terms.expiry, ExpiryTerms::Default)
-            && !self.is_deadline_refused()
     }
 
     fn get_max_part_count(&self) -> usize {
@@ -173,9 +172,10 @@ impl OutboundPayments {
         };
         set.payment_id.take_if(|_| set.sent_count > 0 && (routes.is_empty() || routes.iter().any(is_too_late)));
         let Some(terms) = Some(set.deadline).zip(set.payment_id) else { return Vec::new() };
+        let flags = if set.is_deadline_expiry { HopPayload::DEADLINE_IS_EXPIRY } else { 0 };
         let plan_part = |mut route| {
             active.mark_avoidable_hops(&mut route, attempt_count);
-            active.plan_onion(context, route, None, Some(terms)).with_lock_hash(hash)
+            active.plan_onion(context, route, None, Some(terms)).into_part(hash, flags)
         };
         routes.into_iter().map(plan_part).collect()
     }
@@ -189,10 +189,19 @@ impl OutboundPayments {
         let active = self.get_active_mut(index).expect("the payment is active");
         let route = routes.iter().min_by_key(|route| route.compute_final_expiry()).expect("a plan has a route");
         let deadline = active.choose_deadline(context, route, route_ms, true, false);
+        let is_deadline_expiry = deadline.is_none();
         let deadline = deadline.or(ClaimDeadline::new(route.compute_final_expiry())).expect("a tick has five bytes");
         let (secret, (parts, sent_count, preimage, ending)) = (route.attempt_secret, Default::default());
-        active.parts.set =
-            Some(Box::new(PartSet { secret, deadline, parts, sent_count, preimage, payment_id, ending }));
+        active.parts.set = Some(Box::new(PartSet {
+            secret,
+            deadline,
+            parts,
+            sent_count,
+            preimage,
+            payment_id,
+            is_deadline_expiry,
+            ending,
+        }));
     }
 
     /// Pass the result to `start_part` if its first hop is admitted, and call `refuse_part` otherwise.

@@ -13,12 +13,14 @@ use crate::runtime::Context;
 
 #[derive(Default)]
 pub(super) struct SpliceSession {
-    /// The own deposits that the peer has seen. `None` before the first session, which starts only if it has seen all.
+    /// The own deposits that the peer has seen. `None` before the first session.
     acknowledged_deposits: Option<Msat>,
     /// The own withdrawal that awaits the peer's answer, with the nonce of its command.
     request: Option<(u64, Withdrawal)>,
     /// Indexed by side.
     reservations: [WithdrawalReservation; 2],
+    /// The session has started although the peer had seen more splices. The peer may have refused it.
+    is_provisional: bool,
 }
 
 impl Link {
@@ -99,13 +101,24 @@ impl Link {
     }
 
     pub(super) fn build_splice_status(&self) -> SpliceStatus {
-        let reservation = self.splices.reservations[self.info.side.opposite().index()];
-        SpliceStatus { count: self.channel.splices.count, reservation }
+        let (index, totals) = (self.info.side.opposite().index(), &self.channel.splices);
+        let (deposited, withdrawn) = (totals.deposited[index], totals.withdrawn[index]);
+        SpliceStatus { count: totals.count, deposited, withdrawn, reservation: self.splices.reservations[index] }
     }
 
-    /// Applies the peer's `status`, whose count equals this node's.
+    /// Returns whether this node has seen or reserved every own withdrawal that the peer's `status` includes.
+    pub fn knows_own_withdrawals(&self, status: &SpliceStatus) -> bool {
+        let withdrawn = self.channel.splices.withdrawn[self.info.side.index()];
+        status.withdrawn <= withdrawn.saturating_add(self.compute_reserved_amount(self.info.side))
+    }
+
+    pub fn is_session_provisional(&self) -> bool {
+        self.is_active() && self.splices.is_provisional
+    }
+
     pub(super) fn start_splice_session(&mut self, status: &SpliceStatus) {
-        self.splices.acknowledged_deposits = Some(self.channel.splices.deposited[self.info.side.index()]);
+        self.splices.acknowledged_deposits = Some(status.deposited);
+        self.splices.is_provisional = status.count > self.channel.splices.count;
         self.reserve_funds(self.info.side, status.reservation);
     }
 }
