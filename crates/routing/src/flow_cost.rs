@@ -2,7 +2,7 @@
 
 use sablewire_proto::Scid;
 
-use crate::{graph::EdgeCost, knowledge::Pair, liquidity::BalanceEstimate, scorer::EdgeScorer};
+use crate::{frontier::PathEdge, graph::EdgeCost, knowledge::Pair, liquidity::BalanceEstimate, scorer::EdgeScorer};
 
 /// The cost, in hops, of dividing a payment's probability of success by e.
 pub(crate) const RISK_COST: f32 = 16.0;
@@ -43,6 +43,22 @@ impl FlowCost {
 }
 
 impl FlowPricer<'_> {
+    /// Returns whether the channels of the source, and those of the target, have room for all units.
+    pub fn can_ends_carry_amount(&self) -> bool {
+        let graph = self.scorer.graph;
+        self.scorer.endpoints.into_iter().zip([true, false]).all(|(node, is_forward)| {
+            let adjacency = graph.get_adjacency(node);
+            let edges = if is_forward { adjacency.outgoing } else { adjacency.incoming };
+            let mut unit_count = 0;
+            edges.iter().enumerate().any(|(edge_index, edge)| {
+                let path_edge = PathEdge::new(is_forward, node, edge.neighbor, edge_index);
+                let cost = self.price_edge((path_edge.payer, path_edge.payee), edge, || path_edge.get_scid(graph));
+                unit_count += cost.map_or(0, |cost| (cost.bounds[1] as u32).min(self.unit_count));
+                unit_count >= self.unit_count
+            })
+        })
+    }
+
     /// Returns `None` if the edge cannot carry one unit. Every slope is at least the hop cost.
     #[inline]
     pub fn price_edge(&self, pair: Pair, edge: &EdgeCost, get_scid: impl Fn() -> Scid) -> Option<FlowCost> {

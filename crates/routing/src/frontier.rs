@@ -25,6 +25,8 @@ pub(crate) struct Frontier {
     /// Infinite for nodes that this side has not reached.
     pub distances: Vec<f32>,
     parents: Vec<u32>,
+    /// Those with a finite distance, so that no step of a search takes time in proportion to the graph.
+    reached_nodes: Vec<u32>,
     /// Keyed by the bits of the distance, which sort as non-negative floats do.
     queue: BinaryHeap<Reverse<(u32, u32)>>,
     scanned_edge_count: usize,
@@ -62,7 +64,7 @@ impl PathEdge {
 
 impl Frontier {
     fn reset(&mut self, node_count: u32, origin: u32) {
-        self.distances.clear();
+        self.reached_nodes.drain(..).for_each(|node| self.distances[node as usize] = f32::INFINITY);
         self.distances.resize(node_count as usize, f32::INFINITY);
         self.parents.resize(node_count as usize, 0);
         self.queue.clear();
@@ -72,7 +74,9 @@ impl Frontier {
 
     #[inline]
     pub fn reach_node(&mut self, node: u32, parent: u32, distance: f32) {
-        self.distances[node as usize] = distance;
+        if std::mem::replace(&mut self.distances[node as usize], distance) == f32::INFINITY {
+            self.reached_nodes.push(node);
+        }
         self.parents[node as usize] = parent;
         self.queue.push(Reverse((distance.to_bits(), node)));
     }
@@ -91,6 +95,11 @@ impl Frontier {
     /// This side has expanded every node that is nearer.
     pub fn get_radius(&mut self) -> f32 {
         self.peek_nearest().map_or(f32::INFINITY, |(distance, _)| distance)
+    }
+
+    /// Returns each reached node with its distance.
+    pub fn list_distances(&self) -> impl Iterator<Item = (u32, f32)> {
+        self.reached_nodes.iter().map(|&node| (node, self.distances[node as usize]))
     }
 
     /// Returns the nodes from `node` to this side's origin.

@@ -25,7 +25,6 @@ mod router;
 mod scorer;
 mod search;
 mod search_job;
-mod split_budget;
 
 pub use deferral::SearchLog;
 pub use graph::{Graph, GraphOrigin};

@@ -41,6 +41,8 @@ pub(crate) struct BalanceEstimate {
 pub(crate) enum FailureView {
     /// Ignores a failure from `STALE_AGE_MS` on.
     Optimistic,
+    /// Ignores every failure.
+    Ignored,
     Neutral,
     /// Excludes the channel until `STALE_AGE_MS`.
     Strict,
@@ -102,7 +104,7 @@ impl Bounds {
     fn estimate_failure(&self, now: Timestamp, amount: f32, view: FailureView) -> f32 {
         let Some(upper) = self.upper else { return 0.0 };
         match (view, now.ms_since(upper.observed_at)) {
-            (FailureView::Optimistic, STALE_AGE_MS..) => 0.0,
+            (FailureView::Optimistic, STALE_AGE_MS..) | (FailureView::Ignored, _) => 0.0,
             (FailureView::Strict, ..STALE_AGE_MS) if amount >= upper.amount => f32::INFINITY,
             _ => {
                 let proven_amount = self.compute_proven_amount(now, amount);

@@ -12,7 +12,7 @@ use crate::{
     query::{Limit, RouteQuery},
     route::{Path, RouteHop, check_path},
     scorer::EdgeScorer,
-    split_budget::SplitBudget,
+    search::{CheapestPath, find_cheapest_path},
 };
 
 /// The most parts of one payment.
@@ -27,6 +27,11 @@ const UNIT_COUNTS: [&[u32]; 3] = [&[4, 16], &[128], &[4096]];
 const MAX_FLOW_COUNT: usize = 6;
 /// The shares of the hop cost in successive flows whose fees are too high.
 const HOP_COST_FACTORS: [f32; 3] = [1.0, 1.0 / 16.0, 1.0 / 256.0];
+
+/// The share of the amount that an earlier hop is assumed to need for fees.
+const FEE_ALLOWANCE: f32 = 0.02;
+/// Bounds the time of one plan to some milliseconds, whatever the graph.
+const MAX_SCANNED_EDGE_COUNT: usize = 1 << 20;
 
 /// The routes of a payment's parts. Their last hops' amounts add up to the payment's.
 #[derive(Clone, Debug, PartialEq)]
@@ -72,15 +77,19 @@ pub(crate) fn plan_parts(
     scorer: &EdgeScorer,
     route: Result<Vec<RouteHop>, Limit>,
     max_part_count: usize,
-    budget: &Cell<SplitBudget>,
 ) -> Result<PaymentPlan, Limit> {
-    let now = scorer.query.now;
     let max_part_count = max_part_count.min(MAX_PART_COUNT);
     let mut best_plan = route.map(|route| rate_plan(scorer, vec![route]));
-    if max_part_count > 1 && !best_plan.as_ref().is_ok_and(|plan| plan.is_likely) && !budget.get().is_exhausted(now) {
+    if max_part_count > 1
+        && best_plan.as_ref().map_or_else(|limit| is_size_an_obstacle(scorer, *limit), |plan| !plan.is_likely)
+    {
+        let edge_budget = &Cell::new(MAX_SCANNED_EDGE_COUNT);
         let plan_flows = |scorer: &EdgeScorer| {
             let groups = UNIT_COUNTS.iter().map(|unit_counts| -> Vec<_> {
-                unit_counts.iter().filter_map(|unit_count| plan_flow(scorer, *unit_count, max_part_count)).collect()
+                unit_counts
+                    .iter()
+                    .filter_map(|unit_count| plan_flow(scorer, *unit_count, max_part_count, edge_budget))
+                    .collect()
             });
             groups.into_iter().find(|plans| !plans.is_empty())
         };
@@ -93,19 +102,42 @@ pub(crate) fn plan_parts(
                 best_plan = Ok(plan);
             }
         }
-        let has_found_split = best_plan.as_ref().is_ok_and(|best| best.plan.routes.len() > 1);
-        budget.set(budget.get().charge_search(now, scorer.graph.node_count(), has_found_split));
     }
     best_plan.map(|rated| rated.plan)
 }
 
+/// Returns whether a smaller amount could take a better path than those that have violated `limit`. It could not if the amount
+/// fits the path with the lowest fees, as a small one does that has met congestion or an outage.
+fn is_size_an_obstacle(scorer: &EdgeScorer, limit: Limit) -> bool {
+    if matches!(limit, Limit::Balance | Limit::ChannelMaximum) {
+        return true;
+    }
+    let &EdgeScorer { graph, query, endpoints: [source, _], .. } = scorer;
+    let factor = if limit == Limit::Fee { HOP_COST_FACTORS[HOP_COST_FACTORS.len() - 1] } else { 1.0 };
+    let Some(CheapestPath { path, .. }) = find_cheapest_path(&scorer.ignore_sizes().scale_hop_cost(factor)) else {
+        return false;
+    };
+    let mut payer = source;
+    path.iter().any(|&(edge, payee)| {
+        let (pair, scid) = ((std::mem::replace(&mut payer, payee), payee), Scid(edge.scid));
+        let (edge, _) = graph.find_edge(pair, scid).expect("the path is in the graph");
+        let max_amount = scorer.estimate_balance(pair, edge, || scid).upper.min(edge.max_amount);
+        max_amount < query.amount.0 as f32 * (1.0 + FEE_ALLOWANCE)
+    })
+}
+
 /// Computes flows in `unit_count` units, each corrected for the defect of the one before, until one is a plan.
-fn plan_flow(scorer: &EdgeScorer, unit_count: u32, max_part_count: usize) -> Option<RatedPlan> {
+fn plan_flow(
+    scorer: &EdgeScorer,
+    unit_count: u32,
+    max_part_count: usize,
+    edge_budget: &Cell<usize>,
+) -> Option<RatedPlan> {
     let mut unit_count = u64::from(unit_count).min(scorer.query.amount.0) as u32;
     let (mut banned_channels, mut factor_index, mut fee_share) = (Vec::new(), 0, 0.0);
     for _ in 0..MAX_FLOW_COUNT {
         let flow_scorer = scorer.scale_hop_cost(*HOP_COST_FACTORS.get(factor_index)?).ban_channels(&banned_channels);
-        let result = match find_flow(&FlowPricer { scorer: flow_scorer, unit_count, fee_share }) {
+        let result = match find_flow(&FlowPricer { scorer: flow_scorer, unit_count, fee_share }, edge_budget) {
             Some(paths) => build_routes(scorer, &paths, max_part_count),
             // The channels carry the amount only with lower fees.
             None if fee_share > 0.0 => Err(Defect::Fee),

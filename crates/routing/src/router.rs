@@ -1,6 +1,6 @@
 //! Route selection, and the feedback that attempts give to it.
 
-use std::{cell::Cell, mem::take, sync::Arc};
+use std::{mem::take, sync::Arc};
 
 use sablewire_proto::{Msat, NodeId, Scid, Timestamp, graph::GraphUpdate};
 
@@ -18,7 +18,6 @@ use crate::{
     scorer::EdgeScorer,
     search::{ExactSearchUse, search_route},
     search_job::CopyCache,
-    split_budget::SplitBudget,
 };
 
 pub struct Router {
@@ -29,7 +28,6 @@ pub struct Router {
     pub(crate) search_log: Option<SearchLog>,
     pub(crate) copy_cache: CopyCache,
     search_counts: SearchCounts,
-    split_budget: Cell<SplitBudget>,
 }
 
 /// The searches that a router has run or deferred.
@@ -51,8 +49,8 @@ impl Router {
     }
 
     fn with_knowledge(graph: GraphOverlay, knowledge: Knowledge) -> Self {
-        let (cache, probe_budget, search_log, copy_cache, search_counts, split_budget) = Default::default();
-        Self { graph, knowledge, cache, probe_budget, search_log, copy_cache, search_counts, split_budget }
+        let (cache, probe_budget, search_log, copy_cache, search_counts) = Default::default();
+        Self { graph, knowledge, cache, probe_budget, search_log, copy_cache, search_counts }
     }
 
     /// Continues with `graph`, and keeps what attempts have shown about the nodes that it has.
@@ -127,11 +125,10 @@ impl Router {
     /// need not be excluded, because a smaller part may pass.
     pub fn plan_payment(&mut self, query: &RouteQuery, max_part_count: usize) -> Result<PaymentPlan, Limit> {
         let route = self.find_route(query);
-        self.split_budget.take();
         self.split_payment(query, route, max_part_count)
     }
 
-    /// As [`Self::plan_payment`], for the `route` that `find_route` has returned. It returns `route` once recent splits have taken too much time.
+    /// As [`Self::plan_payment`], for the `route` that `find_route` has returned.
     pub fn split_payment(
         &mut self,
         query: &RouteQuery,
@@ -150,7 +147,7 @@ impl Router {
             });
         // A split may use a channel that has just failed, so it must know of that failure.
         self.copy_cache.is_outdated |= is_deferred;
-        plan_parts(&scorer, route, if is_deferred { 1 } else { max_part_count }, &self.split_budget)
+        plan_parts(&scorer, route, if is_deferred { 1 } else { max_part_count })
     }
 
     /// Chooses a channel for each step from `query.source` through `nodes`. Among parallel channels it prefers one that

@@ -91,6 +91,11 @@ impl<'a> EdgeScorer<'a> {
         Self { filter, enforces_balance: last_limit >= Limit::Balance, ..self.clone() }
     }
 
+    /// Returns a scorer that excludes no channel for its size or its balance.
+    pub fn ignore_sizes(&self) -> Self {
+        Self { failure_view: FailureView::Ignored, ..self.relax_limits(Limit::Connectivity) }
+    }
+
     pub fn scale_hop_cost(&self, factor: f32) -> Self {
         Self { model: CostModel { hop_cost: self.model.hop_cost * factor, ..self.model }, ..self.clone() }
     }

@@ -116,9 +116,9 @@ impl RouterCopy {
                 let result = scorer.and_then(|scorer| search_route(&scorer, may_probe, &mut exact_search));
                 (exact_search.is_allowed || !exact_search.is_needed).then_some(SearchResult::Route(result))
             }
-            Operation::Split { route, max_part_count } => Some(SearchResult::Split(
-                scorer.and_then(|scorer| plan_parts(&scorer, route.clone(), *max_part_count, &Default::default())),
-            )),
+            Operation::Split { route, max_part_count } => {
+                Some(SearchResult::Split(scorer.and_then(|scorer| plan_parts(&scorer, route.clone(), *max_part_count))))
+            }
         }
     }
 }

@@ -198,17 +198,13 @@ fn plan_meets_every_limit_on_random_graphs() {
 }
 
 #[test]
-fn fruitless_searches_use_up_the_budget_for_splits_until_it_has_grown_again() {
-    let (wide, narrow) = (build_policy(1 << 30, 0), build_policy(100_000_000, 10));
-    let mut channels = vec![([0, 1], wide), ([1, 3], narrow), ([0, 2], wide), ([2, 3], narrow)];
-    channels.extend((2..100).map(|index| ([2 * index, 2 * index + 1], wide)));
+fn amount_is_split_if_only_small_channels_meet_the_fee_limit() {
+    let (wide, narrow, dear) = (build_policy(1 << 30, 0), build_policy(100_000_000, 10), build_policy(1 << 30, 1000));
+    let channels = [([0, 1], wide), ([1, 3], narrow), ([0, 2], wide), ([2, 3], narrow), ([0, 4], wide), ([4, 3], dear)];
     let mut router = build_router(&channels);
-    let mut has_split = |amount, now| {
-        let query = RouteQuery { amount: Msat(amount), now: Timestamp(now), ..build_query(0, 3) };
-        router.split_payment(&query, Err(Limit::ChannelMaximum), MAX_PART_COUNT).is_ok()
-    };
-    assert!(has_split(120_000_000, 1000));
-    assert!((0..5000).all(|_| !has_split(1 << 31, 1000)));
-    assert!(!has_split(120_000_000, 1000));
-    assert!(has_split(120_000_000, 1002));
+    for (max_fee, expected) in [(20_000, Ok(2)), (100, Err(Limit::Fee))] {
+        let query = RouteQuery { amount: Msat(120_000_000), max_fee: Msat(max_fee), ..build_query(0, 3) };
+        assert_eq!(router.find_route(&query), Err(Limit::Fee));
+        assert_eq!(router.plan_payment(&query, MAX_PART_COUNT).map(|plan| plan.routes.len()), expected);
+    }
 }
