@@ -197,7 +197,7 @@ fn start_narrow_diamond() -> World {
     for index in [0, 2, 4, 5] {
         scenario.topology.channels[index].policies[0].max_in_flight_msat = AMOUNT;
     }
-    World::new(&scenario, WorldConfig::new(TICK_MS, Default::default())).unwrap()
+    start_scenario(&scenario, |_| {})
 }
 
 /// E has the invoice too, and delivers only one of its two parts.
