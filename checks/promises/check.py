@@ -22,8 +22,9 @@ from ownership_checks import (
     check_true_results,
     count_ownership_events,
 )
-from part_checks import check_part_results, check_part_sums, check_part_totals, count_part_events
+from part_checks import check_final_funds, check_part_results, check_part_sums, check_part_totals, count_part_events
 from record import Record
+from refill_checks import check_refill_accounts, count_refill_events
 from restore_checks import check_restores
 from splice_checks import check_splice_results, count_splice_events
 from standby_checks import check_known_outcomes, check_resumption, check_single_primary, count_standby_events
@@ -96,6 +97,11 @@ PART_CHECKS: dict[str, Check] = {
     "part_results": check_part_results,
     "part_sums": check_part_sums,
     "part_totals": check_part_totals,
+    "funds": check_final_funds,
+}
+REFILL_CHECKS: dict[str, Check] = {
+    **{name: PART_CHECKS[name] for name in ("part_results", "part_totals", "funds")},
+    "refill_accounts": check_refill_accounts,
 }
 SUITES = {
     "faults": CheckSuite(FAULT_CHECKS, count_events),
@@ -105,6 +111,7 @@ SUITES = {
     "standby": CheckSuite(STANDBY_CHECKS, count_standby_events),
     "parts": CheckSuite(PART_CHECKS, count_part_events),
     "splices": CheckSuite(SPLICE_CHECKS, count_splice_events),
+    "refills": CheckSuite(REFILL_CHECKS, count_refill_events),
 }
 
 

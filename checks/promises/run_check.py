@@ -12,6 +12,7 @@ from ownership_phases import MAX_STALL_TICKS, OWNERSHIP_PHASES, run_ownership_ph
 from part_phases import MAX_HTLC_MSAT, run_part_phases
 from phases import run_phases
 from record import Record
+from refill_phases import run_refill_phases
 from runner import parse_binary, parse_output_directory, record_run
 from splice_phases import run_splice_phases
 from standby_phases import FAILURE_TIMEOUT_MS, STANDBY_PHASES, run_standby_phases
@@ -46,6 +47,7 @@ SCENARIOS = {
     ),
     "parts": Scenario(run_part_phases, node_settings={"switch.default_policy.max_htlc_msat": MAX_HTLC_MSAT}),
     "splices": Scenario(run_splice_phases, node_settings={"standby.failure_timeout_ms": FAILURE_TIMEOUT_MS}),
+    "refills": Scenario(run_refill_phases, node_settings={"switch.liquidity.automatic_rebalance": True}),
 }
 
 

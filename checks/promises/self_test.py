@@ -336,20 +336,37 @@ def generate_splice_mutations(record: Record) -> Iterator[Mutation]:
     yield Mutation("coverage", "deposits", record.entries["splice"], "change_msat", -1)
 
 
-def generate_part_mutations(record: Record) -> Iterator[Mutation]:
+def generate_large_payment_mutations(record: Record) -> Iterator[Mutation]:
     entries = [entry for entry in record.entries["large_payment"] if entry["sender"] == "alice"]
     settled, failed = (
         next(entry for entry in entries if entry["payment"]["status"] == status) for status in ("settled", "failed")
     )
     totals = next(state["totals"] for state in record.entries["final_state"] if state["node"] == "carol")
-    channel = next(sample["response"][0] for sample in record.channel_samples if sample["response"])
-    yield build_increment("capacity", "do not sum", channel, "capacity_msat")
     yield Mutation("part_results", "its invoice is settled", [settled["payment"]], "status", "failed")
     yield Mutation("part_results", "is settled, and", [failed["payment"]], "status", "settled")
-    yield build_increment("part_sums", "do not sum", settled["payment"]["routes"][0], "amount_msat")
-    yield Mutation("part_sums", "exceeds max_parts", [settled], "max_parts", 1)
     yield build_increment("part_totals", "received_msat of carol", totals, "received_msat")
     yield build_increment("part_totals", "surplus", totals, "surplus_msat")
+    part_msat = max(route["amount_msat"] for route in settled["payment"]["routes"])
+    for account in (record.accounts[node] for node in ("hub2", "dave")):
+        yield Mutation("funds", "the accounts differ", [account], "balance_msat", account["balance_msat"] - part_msat)
+
+
+def generate_refill_mutations(record: Record) -> Iterator[Mutation]:
+    yield from generate_large_payment_mutations(record)
+    account = record.entries["hub_funds"][-1]["account"]
+    for message, change_msat in (("own funds", -(10**6)), ("has left", 10**6)):
+        yield Mutation("refill_accounts", message, [account], "balance_msat", account["balance_msat"] + change_msat)
+    payments = [entry["payment"] for entry in record.entries["large_payment"]]
+    yield Mutation("coverage", "working balances", payments, "amount_msat", 1)
+
+
+def generate_part_mutations(record: Record) -> Iterator[Mutation]:
+    yield from generate_large_payment_mutations(record)
+    settled = next(entry for entry in record.entries["large_payment"] if entry["payment"]["status"] == "settled")
+    channel = next(sample["response"][0] for sample in record.channel_samples if sample["response"])
+    yield build_increment("capacity", "do not sum", channel, "capacity_msat")
+    yield build_increment("part_sums", "do not sum", settled["payment"]["routes"][0], "amount_msat")
+    yield Mutation("part_sums", "exceeds max_parts", [settled], "max_parts", 1)
     payments = [entry["payment"] for entry in record.entries["large_payment"]]
     yield Mutation("coverage", "after a failed attempt", payments, "attempt_count", 1)
 
@@ -380,6 +397,7 @@ def main() -> int:
         "standby": generate_standby_mutations,
         "parts": generate_part_mutations,
         "splices": generate_splice_mutations,
+        "refills": generate_refill_mutations,
     }[record.scenario]
     mutations = list(generate_mutations(record))
     assert {mutation.check_name for mutation in mutations} == set(checks), "every check needs a mutation"

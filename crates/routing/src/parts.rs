@@ -5,6 +5,7 @@ use std::{cell::Cell, collections::BTreeMap};
 use sablewire_proto::{Msat, Scid};
 
 use crate::{
+    fast_search::find_fast_path,
     flow::find_flow,
     flow_cost::{FlowPricer, RISK_COST},
     graph::Edge,
@@ -12,7 +13,6 @@ use crate::{
     query::{Limit, RouteQuery},
     route::{Path, RouteHop, check_path},
     scorer::EdgeScorer,
-    search::{CheapestPath, find_cheapest_path},
 };
 
 /// The most parts of one payment.
@@ -114,7 +114,9 @@ fn is_size_an_obstacle(scorer: &EdgeScorer, limit: Limit) -> bool {
     }
     let &EdgeScorer { graph, query, endpoints: [source, _], .. } = scorer;
     let factor = if limit == Limit::Fee { HOP_COST_FACTORS[HOP_COST_FACTORS.len() - 1] } else { 1.0 };
-    let Some(CheapestPath { path, .. }) = find_cheapest_path(&scorer.ignore_sizes().scale_hop_cost(factor)) else {
+    let relaxed_scorer = scorer.ignore_sizes().scale_hop_cost(factor);
+    let Some((path, _)) = find_fast_path(&relaxed_scorer).and_then(|nodes| relaxed_scorer.select_channels(&nodes))
+    else {
         return false;
     };
     let mut payer = source;
