@@ -39,6 +39,10 @@ impl ReconnectionWait {
         }
     }
 
+    pub fn count_absent_nodes(&self) -> usize {
+        self.absent_node_ids.len()
+    }
+
     pub fn is_active(&self) -> bool {
         self.now_ms < self.end_time_ms
     }

@@ -1,5 +1,6 @@
 //! Request handling and block production, without I/O.
 
+mod absences;
 mod submissions;
 
 use std::{
@@ -18,12 +19,14 @@ use sablewire_proto::{
     proof::{ExpiryStatement, HashLock, MAX_STATEMENT_LOCK_COUNT, Signed},
 };
 
+use self::absences::AbsenceList;
 use crate::{
     Block, ClockAction, LedgerState,
     claim_queue::ClaimQueue,
     disk_tokens::PendingDiskTokens,
     mempool::{Mempool, NodeSetting},
     ownership::{ConnectionId, EventQueue, OwnershipTable},
+    presence::{PresenceTable, RelayId},
     reconnections::ReconnectionWait,
     signatures::{SignatureResult, SignatureTask, Task},
 };
@@ -37,6 +40,9 @@ struct Connection {
     subscription: Option<NodeId>,
     /// The connection may acquire its node only while this is the stored incarnation.
     bound_incarnation: Option<u64>,
+    relay_id: Option<RelayId>,
+    /// The version of the [`AbsenceList`] that the client has, if it watches that.
+    absence_version: Option<u64>,
 }
 
 /// The ledger as its clients see it.
@@ -55,6 +61,9 @@ pub struct LedgerService {
     mempool: Mempool,
     claims: ClaimQueue,
     reconnection_wait: ReconnectionWait,
+    /// `None` until the service has a time.
+    presence: Option<PresenceTable>,
+    absences: AbsenceList,
     connections: BTreeMap<ConnectionId, Connection>,
     subscriptions: BTreeSet<(NodeId, ConnectionId)>,
     /// The connections that await the receipt of each pending `(author, nonce)`.
@@ -81,6 +90,8 @@ impl LedgerService {
             mempool: Mempool::default(),
             claims: ClaimQueue::default(),
             reconnection_wait: ReconnectionWait::default(),
+            presence: None,
+            absences: AbsenceList::default(),
             connections: BTreeMap::new(),
             subscriptions: BTreeSet::new(),
             submitters: BTreeMap::new(),
@@ -109,6 +120,7 @@ impl LedgerService {
         self.ownership.set_time(now_ms);
         self.disk_tokens.set_time(now_ms);
         self.reconnection_wait.set_time(now_ms);
+        self.set_presence_time(now_ms);
     }
 
     /// Call it after [`Self::set_time`] at the end of an outage. The driver then calls no [`Self::propose_block`] while
@@ -122,6 +134,11 @@ impl LedgerService {
     /// [`crate::MAX_RECONNECTION_WAIT_MS`].
     pub fn is_awaiting_reconnections(&self) -> bool {
         self.reconnection_wait.is_active()
+    }
+
+    /// Returns how many of the nodes that [`Self::await_reconnections`] awaits have not returned.
+    pub fn count_unconnected_nodes(&self) -> usize {
+        self.reconnection_wait.count_absent_nodes()
     }
 
     /// Replaces [`sablewire_proto::ledger::DEFAULT_LEASE_MS`]. Every leader of a network must use the same value.
@@ -182,7 +199,9 @@ impl LedgerService {
 
     /// Registers a connection whose remote end has authenticated as `node_id`.
     pub fn open_connection(&mut self, connection_id: ConnectionId, node_id: NodeId) {
-        self.connections.insert(connection_id, Connection { node_id, subscription: None, bound_incarnation: None });
+        let (subscription, bound_incarnation, relay_id, absence_version) = Default::default();
+        let connection = Connection { node_id, subscription, bound_incarnation, relay_id, absence_version };
+        self.connections.insert(connection_id, connection);
         if let Some(evicted_id) = self.ownership.add_connection(node_id, connection_id) {
             self.evict_connection(evicted_id);
         }
@@ -204,6 +223,7 @@ impl LedgerService {
             self.subscriptions.remove(&(node_id, connection_id));
         }
         self.ownership.remove_connection(connection.node_id, connection_id);
+        self.presence.iter_mut().for_each(|table| table.remove_connection(&connection.node_id, connection_id));
     }
 
     /// Returns a connection that a newer one of its identity has replaced. The driver closes its socket.
@@ -244,7 +264,7 @@ impl LedgerService {
         prepared: SignatureResult,
     ) {
         let Some(connection) = self.connections.get_mut(&connection_id) else { return };
-        let remote_id = connection.node_id;
+        let (remote_id, relay_id) = (connection.node_id, connection.relay_id);
         let event = match request {
             _ if self.ownership.is_refused(remote_id, connection_id) => None,
             LedgerRequest::AcquireNode(mut acquisition) => {
@@ -305,8 +325,16 @@ impl LedgerService {
                 let lease_ms = self.ownership.renew_lease(remote_id, connection_id);
                 if lease_ms > 0 {
                     self.reconnection_wait.record_heartbeat(&remote_id);
+                    self.presence
+                        .iter_mut()
+                        .for_each(|table| table.record_heartbeat(&remote_id, connection_id, relay_id));
                 }
+                self.send_absence_changes(connection_id);
                 Some(build_heartbeat(&self.state, remote_id, Some(sent_at), lease_ms))
+            }
+            LedgerRequest::WatchAbsences => {
+                connection.absence_version.get_or_insert(0);
+                None
             }
             LedgerRequest::Submit(transaction) => match self.verify_submission(remote_id, &transaction, prepared) {
                 Ok(()) => return self.enqueue_transaction(connection_id, transaction.body),
@@ -438,6 +466,7 @@ impl LedgerService {
         let mut changes = BTreeMap::<ConnectionId, Vec<_>>::new();
         for channel in outcome.changed_scids.iter().map(|scid| &self.state.channels[scid]) {
             for node_id in channel.nodes {
+                self.presence.iter_mut().for_each(|table| table.add_node(node_id, false));
                 for connection_id in find_subscribers(&self.subscriptions, node_id) {
                     changes.entry(connection_id).or_default().push(channel.clone());
                 }

@@ -1,13 +1,13 @@
 //! What a sender has learned from its own attempts. Nodes are named by their indices in the graph.
 
-use std::hash::Hash;
+use std::{hash::Hash, sync::Arc};
 
 use foldhash::HashMap;
 use sablewire_proto::{Msat, Scid, Timestamp, graph::ChannelPolicy};
 
 use crate::{
-    in_flight::InFlightTable, latency::LatencyTable, liquidity::LiquidityTable, overlay::GraphOverlay,
-    penalties::Penalties, prepayments::QuoteTable,
+    absences::AbsenceTable, in_flight::InFlightTable, latency::LatencyTable, liquidity::LiquidityTable,
+    overlay::GraphOverlay, penalties::Penalties, prepayments::QuoteTable,
 };
 
 /// The limit on the pairs or nodes of one table.
@@ -39,6 +39,7 @@ pub(crate) struct Knowledge {
     pub in_flight: InFlightTable,
     pub latency: LatencyTable,
     pub quotes: QuoteTable,
+    pub absences: Arc<AbsenceTable>,
 }
 
 pub(crate) fn remap_pair((payer, payee): Pair, remap: &impl Fn(u32) -> Option<u32>) -> Option<Pair> {
@@ -81,6 +82,7 @@ impl Knowledge {
             in_flight: self.in_flight.copy_loads(),
             latency: self.latency.clone(),
             quotes: self.quotes.clone(),
+            absences: Arc::clone(&self.absences),
         }
     }
 
@@ -129,6 +131,7 @@ impl Knowledge {
             liquidity: self.liquidity.remap_nodes(&remap),
             latency: self.latency.remap_nodes(&remap),
             quotes: self.quotes.remap_nodes(&remap),
+            absences: Arc::new(self.absences.remap_nodes(new_graph)),
             in_flight: self.in_flight.remap_nodes(new_graph, &remap),
         }
     }

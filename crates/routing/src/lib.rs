@@ -1,5 +1,6 @@
 //! Pathfinding over a shared, read-only channel graph with a small private overlay.
 
+mod absences;
 mod cache;
 mod cost;
 mod deferral;

@@ -116,6 +116,10 @@ impl GraphOverlay {
         merge_sorted(unchanged.peekable(), changes.into_iter().cloned().peekable(), |node| node.node_id)
     }
 
+    pub(crate) fn find_channel_nodes(&self, scid: Scid) -> Option<[u32; 2]> {
+        self.find_entry(scid).map(|entry| entry.nodes)
+    }
+
     fn find_entry(&self, scid: Scid) -> Option<ChannelEntry> {
         self.channels.get(&scid).copied().unwrap_or_else(|| self.base.find_channel(scid))
     }

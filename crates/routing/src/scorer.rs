@@ -152,6 +152,7 @@ impl<'a> EdgeScorer<'a> {
             // The sender also waits for its peer to confirm the settle.
             return Some(penalty + price_time(2.0 * f32::from((query.get_round_trip_ms)(get_scid()))));
         }
+        penalty += knowledge.absences.get_penalty(payer);
         if let failure_count @ 2.. = query.excluded_channels.len() {
             let channel_count = self.graph.get_adjacency(payer).edges.len();
             penalty += SMALL_NODE_PENALTY * (failure_count - 1) as f32 / channel_count as f32;

@@ -1,3 +1,4 @@
+mod absences;
 mod channel_rules;
 mod claims;
 mod closes;

@@ -79,8 +79,12 @@ impl SharedHints {
         })
     }
 
+    fn count_arriving_clients(&self) -> usize {
+        self.arriving_count.load(Ordering::Relaxed)
+    }
+
     fn has_handshake_backlog(&self) -> bool {
-        self.arriving_count.load(Ordering::Relaxed) > MIN_HANDSHAKE_BACKLOG || self.admission.is_awaiting_clients()
+        self.count_arriving_clients() > MIN_HANDSHAKE_BACKLOG || self.admission.is_awaiting_clients()
     }
 }
 

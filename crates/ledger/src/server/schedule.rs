@@ -43,6 +43,11 @@ impl TickSchedule {
         can_postpone
     }
 
+    /// Returns how long the first block after an outage has waited, or `None` if it has been produced.
+    pub fn measure_hold(&self, now: Instant) -> Option<Duration> {
+        self.scheduled_time.is_none().then(|| now + MAX_RESUMPTION_DELAY - self.latest_resumption)
+    }
+
     /// Schedules the block after the one that was proposed at `now`. Returns whether the ticks had stalled.
     pub fn advance(&mut self, now: Instant) -> bool {
         let timely_schedule = self.scheduled_time.filter(|scheduled_time| now <= *scheduled_time + STALL_THRESHOLD);

@@ -12,7 +12,7 @@ mod requests;
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use sablewire_ledger_client::protocol::{AdminRequest, CheckpointStatement};
-use sablewire_ledger_core::{Block, ConnectionId, LedgerService};
+use sablewire_ledger_core::{Block, ConnectionId, LedgerService, RelayId};
 use sablewire_proto::{NodeId, Scid, crypto::Keyring, ledger::LedgerRequest, proof::Signed};
 use tokio::{
     sync::{Mutex, mpsc, oneshot},
@@ -39,6 +39,7 @@ pub(super) enum Input {
     Open {
         connection_id: ConnectionId,
         node_id: NodeId,
+        relay_id: Option<RelayId>,
         event_sender: EventSender,
         is_funded_sender: oneshot::Sender<bool>,
     },

@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use sablewire_ledger_client::protocol::{AdminRequest, CLAIM_SESSION_DURATION, ClientCheckpoint, SessionRequest};
-use sablewire_ledger_core::ConnectionId;
+use sablewire_ledger_core::{ConnectionId, RelayId};
 use sablewire_proto::{NodeId, encode, ledger::LedgerRequest};
 use sablewire_transport::{
     Connection, ConnectionRequest, ConnectionSlot, ConnectionTable, MessageReader, Transport, TransportError,
@@ -166,9 +166,10 @@ impl Frontend {
         uplink: Option<&Uplink>,
     ) -> anyhow::Result<()> {
         connection.reader.set_max_message_bytes(self.transport.max_message_bytes);
-        let connection_id = ConnectionId(self.next_connection_id.fetch_add(1, Ordering::Relaxed));
+        let connection_id = ConnectionId(self.allocate_id());
         let serve = async {
-            let session = slot.run_until_evicted(self.open_session(connection_id, connection.remote_id)).await?;
+            let open_session = self.open_session(connection_id, connection.remote_id, uplink.map(|uplink| uplink.id));
+            let session = slot.run_until_evicted(open_session).await?;
             let is_funded = session.is_funded;
             let serve = Box::pin(self.serve_node(connection_id, connection, session, arrival));
             if let Some(uplink) = uplink.filter(|_| is_funded) {
@@ -185,6 +186,11 @@ impl Frontend {
         let result = serve.await;
         self.input_sender.send(Input::Close(connection_id)).await?;
         result
+    }
+
+    /// Returns a number for a session or an uplink.
+    pub fn allocate_id(&self) -> u64 {
+        self.next_connection_id.fetch_add(1, Ordering::Relaxed)
     }
 
     pub async fn receive_session_request(&self, connection: &mut Connection) -> anyhow::Result<SessionRequest> {
@@ -246,12 +252,19 @@ impl Frontend {
         Ok(response_receiver.await?)
     }
 
-    async fn open_session(&self, connection_id: ConnectionId, node_id: NodeId) -> anyhow::Result<OpenSession> {
+    async fn open_session(
+        &self,
+        connection_id: ConnectionId,
+        node_id: NodeId,
+        relay_id: Option<RelayId>,
+    ) -> anyhow::Result<OpenSession> {
         let (queue, event_receiver) = mpsc::channel(MAX_QUEUED_EVENT_COUNT);
         let (close_guard, close_receiver) = oneshot::channel();
         let event_sender = EventSender::new(queue, close_guard);
         let (is_funded_sender, is_funded_receiver) = oneshot::channel();
-        self.input_sender.send(Input::Open { connection_id, node_id, event_sender, is_funded_sender }).await?;
+        self.input_sender
+            .send(Input::Open { connection_id, node_id, relay_id, event_sender, is_funded_sender })
+            .await?;
         Ok(OpenSession { is_funded: is_funded_receiver.await?, event_receiver, close_receiver })
     }
 

@@ -8,6 +8,7 @@ use std::{
 
 use anyhow::{bail, ensure};
 use sablewire_ledger_client::protocol::SessionRequest;
+use sablewire_ledger_core::RelayId;
 use sablewire_transport::{
     Connection, ConnectionRequest, ConnectionSlot, HandshakeAdmission, MAX_ADMISSION_WAIT, Multiplexer, Stream,
     Substream,
@@ -25,6 +26,7 @@ const MAX_HANDSHAKE_COUNT: usize = 1024;
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) struct Uplink {
+    pub id: RelayId,
     slot: ConnectionSlot,
     admission: HandshakeAdmission,
     funded_session_count: Mutex<usize>,
@@ -57,7 +59,8 @@ impl Frontend {
     pub async fn serve_uplink(self: Arc<Self>, mut connection: Connection, slot: ConnectionSlot) -> anyhow::Result<()> {
         connection.writer.enqueue_value(&self.hints.replica_index);
         let admission = self.hints.admission.create_share();
-        let uplink = Arc::new(Uplink { slot, admission, funded_session_count: Mutex::new(0) });
+        let uplink =
+            Arc::new(Uplink { id: RelayId(self.allocate_id()), slot, admission, funded_session_count: Mutex::new(0) });
         let handshake_permits = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
         let mut accept_stream = |stream: Substream| match Arc::clone(&handshake_permits).try_acquire_owned() {
             Ok(permit) => drop(tokio::spawn(Arc::clone(&self).serve_stream(stream, Arc::clone(&uplink), permit))),

@@ -4,7 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Acquisition, ChannelRecord, DiskToken, DiskTokenPair, NodeGrant, PeerEvidence, StandbyEvent, StandbyRequest,
+    AbsenceChange, Acquisition, ChannelRecord, DiskToken, DiskTokenPair, NodeGrant, PeerEvidence, StandbyEvent,
+    StandbyRequest,
 };
 use crate::{
     CircuitTag, HtlcId, InstanceId, LockHash, Msat, NodeId, Scid, Side, Signature, Tick, Timestamp,
@@ -307,6 +308,8 @@ pub enum LedgerRequest {
     /// A `Subscribe` from a client that has the [`super::SubscribedRecords`] with `digest`. If those are current,
     /// [`LedgerEvent::RecordsUnchanged`] replaces their events.
     Resubscribe { node_id: NodeId, late_settle_count: u64, digest: [u8; 32] } = 40,
+    /// From now on, [`LedgerEvent::Absences`] precedes the answer to a heartbeat request if the list has changed.
+    WatchAbsences = 41,
 }
 
 /// The sums of an account's transfers, modulo 2^64.
@@ -437,4 +440,8 @@ pub enum LedgerEvent {
     GrantedInstance(Option<InstanceId>) = 14,
     /// Answers [`LedgerRequest::Resubscribe`]. The client delivers its own copy of the records instead.
     RecordsUnchanged = 40,
+    /// The changes of the list of absent nodes, which is empty at the start of a connection.
+    Absences(Vec<AbsenceChange>) = 41,
+    /// The subscribed node's channels whose peer has just become absent.
+    AbsentPeers(Vec<Scid>) = 42,
 }

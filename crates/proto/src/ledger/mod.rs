@@ -1,5 +1,6 @@
 //! The settlement service's messages and parameters. Its rules are in `sablewire-ledger-core`.
 
+mod absences;
 mod channel_record;
 mod checkpoint;
 mod disk_token;
@@ -11,6 +12,7 @@ mod status;
 mod subscription;
 mod watchtower;
 
+pub use absences::{AbsenceChange, ChannelEnd, ChannelEndSet};
 pub use channel_record::ChannelRecord;
 pub use checkpoint::{Checkpoint, CheckpointStatement};
 pub use disk_token::{DiskToken, DiskTokenPair};

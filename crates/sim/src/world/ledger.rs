@@ -167,6 +167,7 @@ impl World {
             service.apply_block(&block);
             self.checker.iter_mut().for_each(|checker| checker.record_block(&block, &self.node_indices));
         }
+        self.ledger.service.review_absences();
         while let Some((connection_id, event)) = self.ledger.service.poll_event() {
             if let Some(host) = self.find_connected_host(connection_id) {
                 self.send_payload(HostId::LEDGER, host, Payload::Event(event), 0);

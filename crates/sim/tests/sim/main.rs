@@ -1,4 +1,5 @@
 mod abandoned_writes;
+mod absences;
 mod books;
 mod campaign;
 mod cancellations;

@@ -28,6 +28,7 @@ impl Switch {
         self.suspect_rollback();
         self.submissions.set_connected(&mut self.context, false);
         self.registry.requeue_queries();
+        self.router.clear_absences();
     }
 
     pub fn handle_ledger_event(&mut self, event: LedgerEvent) {
@@ -63,6 +64,8 @@ impl Switch {
                 self.pay_refund_request(&answer);
                 self.request_heartbeat();
             }
+            LedgerEvent::Absences(changes) => self.handle_absence_changes(&changes),
+            LedgerEvent::AbsentPeers(scids) => self.probe_absent_peers(scids),
             LedgerEvent::GraphUpdates { version, updates } => self.apply_graph_updates(version, updates),
         }
         self.run_ready_tasks();

@@ -1,5 +1,6 @@
 //! The node's session with the ledger.
 
+mod absences;
 mod checkpoint;
 mod disk_token;
 mod events;

@@ -44,6 +44,7 @@ pub(crate) struct LedgerSession {
     /// Only the first of consecutive slow heartbeats is repeated, which spares an overloaded ledger.
     was_heartbeat_slow: bool,
     has_seen_clock_step: bool,
+    is_watching_absences: bool,
     fresh_until: NodeTime,
     pub graph: GraphProgress,
 }
@@ -60,6 +61,7 @@ impl LedgerSession {
             may_be_silent: false,
             was_heartbeat_slow: false,
             has_seen_clock_step: false,
+            is_watching_absences: false,
             fresh_until: NodeTime(0),
             graph: GraphProgress::new(graph_version),
         }
@@ -131,7 +133,17 @@ impl LedgerSession {
         self.phase = Phase::Subscribed;
         let request = LedgerRequest::Subscribe { node_id: context.node_id, late_settle_count };
         context.outbox.push_immediate(Output::Ledger(request));
+        if replace(&mut self.is_watching_absences, false) {
+            self.watch_absences(context);
+        }
         self.request_heartbeat(context);
+    }
+
+    /// Makes the heartbeats of this and each later session bring the list of absent nodes, which only a sender needs.
+    pub fn watch_absences(&mut self, context: &mut Context) {
+        if !replace(&mut self.is_watching_absences, true) && self.is_subscribed() {
+            context.outbox.push_immediate(Output::Ledger(LedgerRequest::WatchAbsences));
+        }
     }
 
     pub fn handle_disconnected(&mut self, context: &mut Context) {

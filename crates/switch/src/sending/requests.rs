@@ -52,6 +52,7 @@ impl Switch {
         if options.idempotency_key.is_some() && !is_keysend {
             self.check_unknown_key(&invoice)?;
         }
+        self.ledger.watch_absences(&mut self.context);
         let state = &mut self.state;
         Ok(state.payments.create_payment(&mut self.context, state.recovery.lost_period(), invoice, options))
     }

@@ -159,7 +159,12 @@ impl Leader {
             }
             self.requests.poll_pool(thread_count)?;
             let now = self.update_time();
-            let due_times = [self.push_heartbeats(now), self.propose_blocks(now), self.confirm_outputs(now)];
+            let due_times = [
+                self.review_absences(),
+                self.push_heartbeats(now),
+                self.propose_blocks(now),
+                self.confirm_outputs(now),
+            ];
             if self.requests.has_ready_batch() {
                 continue;
             }
@@ -238,6 +243,11 @@ impl Leader {
         }
         let must_wait = self.context.hints.has_handshake_backlog() || self.service.is_awaiting_reconnections();
         if !(must_wait && self.schedule.postpone_resumption(now)) {
+            if let Some(duration) = self.schedule.measure_hold(now).filter(|_| self.service.state().is_ticking()) {
+                let missing_node_count = self.service.count_unconnected_nodes();
+                let handshake_count = self.context.hints.count_arriving_clients();
+                tracing::info!(?duration, missing_node_count, handshake_count, "resuming the ticks");
+            }
             let block = self.service.propose_block();
             self.publish_block(block);
             self.has_new_stall |= self.schedule.advance(now);
@@ -257,6 +267,13 @@ impl Leader {
             self.service.apply_block(&block);
         }
         self.outputs.hold_events(&mut self.service, step);
+    }
+
+    /// Returns when to call it again.
+    fn review_absences(&mut self) -> Option<Instant> {
+        let time_ms = self.service.review_absences();
+        self.hold_events();
+        time_ms.map(|time_ms| self.start_time + Duration::from_millis(time_ms))
     }
 
     /// Tells some subscribers of a stall. Returns when to call it again.
@@ -288,13 +305,14 @@ impl Leader {
 
     fn handle_input(&mut self, input: Input) -> Result<(), RollbackError> {
         match input {
-            Input::Open { connection_id, node_id, event_sender, is_funded_sender } => {
+            Input::Open { connection_id, node_id, relay_id, event_sender, is_funded_sender } => {
                 self.outputs.add_connection(connection_id, event_sender);
                 // This message accepts the session.
                 let acceptance = Output::Message(connection_id, encode(&self.context.hints.replica_index));
                 self.outputs.hold_output(self.pipeline.get_next_step(), acceptance);
                 self.service.open_connection(connection_id, node_id);
                 self.service.bind_to_current_grant(connection_id);
+                relay_id.into_iter().for_each(|relay_id| self.service.set_relay(connection_id, relay_id));
                 self.requests.add_connection(connection_id, node_id);
                 let _ = is_funded_sender.send(self.service.state().is_funded(&node_id));
                 self.hold_events();

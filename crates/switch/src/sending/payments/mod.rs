@@ -1,5 +1,6 @@
 //! The node's own payments: idempotency, attempts and results.
 
+mod absences;
 mod attempt;
 mod backlog;
 mod deadline;
@@ -38,6 +39,7 @@ use sablewire_proto::{
 use sablewire_routing::{AttemptOutcome, Router};
 
 use self::{
+    absences::AbsenceWaits,
     attempt::{Step, UNAVAILABLE_RETRY_DELAY_MS},
     deadline::{PaymentIdSource, RouteDelays},
     prepayment::PrepaidReceivers,
@@ -96,6 +98,7 @@ pub(crate) struct OutboundPayments {
     /// The failures that wait for the lease, by payment index.
     withheld_failures: BTreeMap<u64, Step>,
     retry_budget: RetryBudget,
+    absence_waits: AbsenceWaits,
     window: SendWindow,
     /// Until then, a payment waits for a slot if its only usable channels are full.
     catching_up_until: NodeTime,
@@ -121,6 +124,7 @@ impl OutboundPayments {
             retry_times: BTreeMap::new(),
             withheld_failures,
             retry_budget: RetryBudget::default(),
+            absence_waits: AbsenceWaits::default(),
             window,
             payment_ids: PaymentIdSource::default(),
             prepaid_receivers: PrepaidReceivers::default(),
@@ -411,6 +415,7 @@ impl OutboundPayments {
             Some(FailureCode::PeerUnavailable) => self.apply_retry_budget(context.now(), index, is_last, step),
             _ => step,
         };
+        let step = self.adapt_to_absence(context, router, index, (&attempt, failure), step);
         self.take_step(context, lost_period, index, if is_last { Step::Fail("no_route") } else { step });
     }
 
@@ -452,6 +457,7 @@ impl OutboundPayments {
         self.remaining_delays_ms.remove(&index);
         self.retry_times.remove(&index);
         self.retry_budget.remove_payment(index);
+        self.absence_waits.remove_payment(index);
     }
 
     pub fn can_delay_payment(&self, now: NodeTime, index: u64) -> bool {
