@@ -5,7 +5,7 @@ use sablewire_scenario::{
     FaultAction::{Kill, Pause},
     NodeIndex,
 };
-use sablewire_sim::{HostId, World};
+use sablewire_sim::{LEDGER, World};
 
 use crate::{deadlines::pay_with_timeout, support::*};
 
@@ -62,7 +62,7 @@ fn payment_to_an_absent_receiver_makes_two_attempts_and_outlasts_its_restart() {
 fn only_forwarder_is_used_at_once_although_the_ledger_misses_it() {
     let mut world = start_network(&[[A, B], [B, C], [A, D], [D, E]], |_| {});
     assert_eq!(pay_receiver(&mut world, |_| {}), (PaymentStatus::Settled, 1, 2));
-    world.partition_machines(HostId::primary(B), HostId::LEDGER, 20_000);
+    world.partition_hosts(B, LEDGER, 20_000);
     world.run_for(LISTING_TIME_MS);
     assert_eq!(pay_receiver(&mut world, |_| {}), (PaymentStatus::Settled, 1, 2));
     assert_promises(&mut world);
