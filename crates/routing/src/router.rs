@@ -23,7 +23,7 @@ use crate::{
 pub struct Router {
     pub graph: GraphOverlay,
     pub(crate) knowledge: Knowledge,
-    cache: RouteCache,
+    pub(crate) cache: RouteCache,
     probe_budget: ProbeBudget,
     pub(crate) search_log: Option<SearchLog>,
     pub(crate) copy_cache: CopyCache,

@@ -23,6 +23,7 @@ use super::{
     Replicas,
     backoff::{Backoff, apply_jitter},
     create_timeout_error, open_session,
+    turns::TURN_DURATION,
 };
 use crate::protocol::{MAX_RETRY_INTERVAL, SessionRequest};
 
@@ -48,12 +49,14 @@ pub enum ClientKind {
     Node,
     /// A node that is passing its relays.
     FallbackNode,
+    /// The same in a large network, all of whose nodes may be doing so. It opens two or three sockets to each replica in a turn.
+    NodeInTurn,
     Relay,
 }
 
 pub struct LeaderSearch {
     replicas: Arc<Replicas>,
-    kind: ClientKind,
+    pub(super) kind: ClientKind,
     /// By address. `None` for that of the current leader.
     attempts: Vec<Option<Attempt>>,
     leader_index: watch::Sender<Option<u64>>,
@@ -153,9 +156,14 @@ struct Dialer {
 impl Dialer {
     async fn retry_until_accepted(mut self, delay: Duration) -> AcceptedSession {
         sleep(delay).await;
-        let max_interval =
-            if self.kind == ClientKind::FallbackNode { MAX_FALLBACK_RETRY_INTERVAL } else { MAX_RETRY_INTERVAL };
-        let mut retry_interval = Backoff::new(MIN_RETRY_INTERVAL, max_interval);
+        let mut retry_interval = match self.kind {
+            ClientKind::Node | ClientKind::Relay => Backoff::new(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL),
+            ClientKind::FallbackNode => Backoff::new(MIN_RETRY_INTERVAL, MAX_FALLBACK_RETRY_INTERVAL),
+            ClientKind::NodeInTurn => {
+                self.transport.connect_retry_interval = TURN_DURATION;
+                Backoff::new(TURN_DURATION * 3 / 4, TURN_DURATION * 3 / 4)
+            }
+        };
         let mut standby_delay = Backoff::new(MIN_RETRY_INTERVAL, MAX_PAUSE);
         let (max_timeout, mut has_warned) = (MAX_TIMEOUT_FACTOR * self.transport.handshake_timeout, false);
         loop {
@@ -173,7 +181,8 @@ impl Dialer {
             if is_timeout(&error) && self.leader_index.borrow().is_none() {
                 let Transport { handshake_timeout, connect_retry_interval, .. } = &mut self.transport;
                 *handshake_timeout = max_timeout.min(handshake_timeout.mul_f64(rand::random_range(1.5..=2.0)));
-                *connect_retry_interval = MAX_CONNECT_RETRY_INTERVAL.min(2 * *connect_retry_interval);
+                *connect_retry_interval =
+                    MAX_CONNECT_RETRY_INTERVAL.min(2 * *connect_retry_interval).max(*connect_retry_interval);
             }
             sleep_until(retry_time).await;
             self.wait_while_served(standby_delay.take_delay()).await;

@@ -272,6 +272,7 @@ impl LedgerClient {
                     LedgerEvent::Heartbeat(Heartbeat { requested_at: Some(_), .. }) | LedgerEvent::Registry(_) => {
                         session.request_times.pop_front();
                         *response_timeout = MIN_RESPONSE_TIMEOUT;
+                        routes.turns.record_answer();
                     }
                     LedgerEvent::Ownership(Ownership::Contested) => {
                         lease_duration = Duration::from_millis(DEFAULT_LEASE_MS);

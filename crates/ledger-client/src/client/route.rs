@@ -15,7 +15,7 @@ use super::{
     create_timeout_error,
     leader_search::{ClientKind, LeaderSearch, MIN_HEALTHY_SESSION_DURATION},
     open_session,
-    turns::{TURN_DURATION, TurnSchedule},
+    turns::{MAX_RELAY_WAIT, Turn, TurnSchedule},
 };
 use crate::protocol::SessionRequest;
 
@@ -24,10 +24,9 @@ pub(super) const RELAY_RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The least wait for an answer on a relayed session of a large network. A slow ledger delays all sessions at once, and their
 /// replacements would prolong that. A relay that loses the leader ends its sessions itself, and a silent one is bypassed.
 const MIN_SHARED_RESPONSE_TIMEOUT: Duration = Duration::from_secs(32);
-/// The longest wait for a session through a silent relay, and through one that reports a busy or absent ledger. Shorter
-/// waits multiply the handshakes after a failover, and a node with a claim does not wait. See journal/relays.md.
+/// The longest wait for a session through a silent relay. One that reports a busy or absent ledger gets `MAX_RELAY_WAIT`.
+/// Shorter waits multiply the handshakes after a failover, and a node with a claim does not wait. See journal/relays.md.
 const MAX_SILENT_WAIT: Duration = Duration::from_secs(2);
-const MAX_BUSY_WAIT: Duration = Duration::from_secs(16);
 /// A timer that is later than this shows that the node's own machine is overloaded, which further attempts would worsen.
 const MAX_TIMER_DELAY: Duration = Duration::from_millis(100);
 const MAX_POSTPONEMENT_COUNT: u32 = 3;
@@ -83,7 +82,7 @@ impl RouteSelector {
             route: Route::Direct,
             direct: None,
             fallback_time: None,
-            turns: TurnSchedule::new(),
+            turns: TurnSchedule::default(),
             turn_end: None,
             postponement_count: 0,
             relay_attempt: None,
@@ -149,6 +148,7 @@ impl RouteSelector {
     /// Sets when the oldest unanswered request of the current session was sent.
     pub fn set_oldest_request_time(&mut self, time: Option<Instant>) {
         if self.is_relayed() {
+            time.into_iter().for_each(|time| _ = self.turns.record_wait(time));
             self.fallback_time = time.map(|time| time + RELAY_RESPONSE_TIMEOUT);
             if self.fallback_time.is_none_or(|time| time > Instant::now()) {
                 (self.direct, self.postponement_count) = (None, 0);
@@ -165,8 +165,10 @@ impl RouteSelector {
         if since.elapsed() >= FAULT_MEMORY {
             self.fault_count = 0;
         }
-        let has_turn = self.turns.find_next_turn(Instant::now()).is_none();
-        if since.elapsed() < MIN_HEALTHY_SESSION_DURATION && self.record_fault() && has_turn {
+        if since.elapsed() < MIN_HEALTHY_SESSION_DURATION
+            && self.record_fault()
+            && !matches!(self.turns.enter_turn(Instant::now()), Turn::StartsAt(_))
+        {
             self.penalize_relay("its sessions end early");
             self.route = Route::None { since: Instant::now() };
             self.start_direct_search();
@@ -188,17 +190,24 @@ impl RouteSelector {
 
     pub fn start_direct_search(&mut self) {
         let kind = if self.relay_addresses.is_empty() { ClientKind::Node } else { ClientKind::FallbackNode };
+        self.direct.take_if(|search| search.kind == ClientKind::NodeInTurn && self.route != Route::Direct);
         self.direct.get_or_insert_with(|| LeaderSearch::new(Arc::clone(&self.replicas), kind));
         (self.fallback_time, self.turn_end) = (None, None);
     }
 
     /// As [`Self::start_direct_search`], in the node's next turn and for the duration of one.
     fn request_direct_search(&mut self) {
-        let now = Instant::now();
-        self.fallback_time = self.turns.find_next_turn(now).filter(|_| self.direct.is_none());
-        if self.fallback_time.is_none() && self.direct.is_none() {
-            self.start_direct_search();
-            self.turn_end = self.turns.has_gaps().then_some(now + TURN_DURATION);
+        self.fallback_time = None;
+        if self.direct.is_some() {
+            return;
+        }
+        match self.turns.enter_turn(Instant::now()) {
+            Turn::Unlimited => self.start_direct_search(),
+            Turn::StartsAt(time) => self.fallback_time = Some(time),
+            Turn::EndsAt(time) => {
+                self.direct = Some(LeaderSearch::new(Arc::clone(&self.replicas), ClientKind::NodeInTurn));
+                self.turn_end = Some(time);
+            }
         }
     }
 
@@ -214,7 +223,7 @@ impl RouteSelector {
 
     fn start_search(&mut self, relay_delay: Duration) {
         let now = Instant::now();
-        (self.route, self.postponement_count) = (Route::None { since: now }, 0);
+        (self.route, self.postponement_count) = (Route::None { since: self.turns.record_wait(now) }, 0);
         if self.relay_addresses.is_empty() {
             return self.start_direct_search();
         }
@@ -228,9 +237,9 @@ impl RouteSelector {
             self.retry_interval.reset_delay();
             delay = return_delay.max(self.retry_interval.take_delay());
             if let (Route::None { since }, Some(time)) = (self.route, self.fallback_time)
-                && time < since + MAX_BUSY_WAIT / 2
+                && time < since + MAX_RELAY_WAIT / 2
             {
-                self.fallback_time = Some(since + apply_jitter(MAX_BUSY_WAIT));
+                self.fallback_time = Some(since + apply_jitter(MAX_RELAY_WAIT));
             }
         } else {
             let address = &self.relay_addresses[self.relay_index];

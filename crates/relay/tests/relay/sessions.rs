@@ -291,9 +291,30 @@ async fn few_nodes_of_a_large_network_pass_a_silent_relay_at_once_unless_they_ha
     assert_eq!(count_sessions(20_000, true, TIMEOUT).await, 50);
     let (large_count, small_count) =
         tokio::join!(count_sessions(20_000, false, Duration::from_secs(4)), count_sessions(1500, false, TIMEOUT));
-    // Each node has a turn in those 4 s with a probability of 1 in 13.
     assert!(large_count < 20, "{large_count}");
     assert_eq!(small_count, 50);
+}
+
+#[tokio::test]
+async fn no_behavior_of_a_relay_keeps_a_node_of_a_large_network_from_the_ledger_for_20_seconds() {
+    use Behavior::*;
+    let (fixture, mut tasks) = (Fixture::start(1, 256).await, JoinSet::new());
+    let behaviors = [WithholdAll, WithholdAnswers, CloseAtLedger, AlterAnswers, ReportBusy, CloseEarly];
+    for (hostile_behavior, seed) in behaviors.into_iter().cycle().zip(2..38) {
+        let has_session = seed < 20 && hostile_behavior != ReportBusy;
+        let behavior = watch::Sender::new(if has_session { Honest } else { hostile_behavior });
+        let mut node = fixture.create_node(seed, spawn_hostile_relay(fixture.relay_address, behavior.subscribe()));
+        node.client.set_node_count(1_000_000);
+        tasks.spawn(async move {
+            if has_session {
+                node.wait_for_heartbeat(true).await;
+                behavior.send_replace(hostile_behavior);
+            }
+            let result = timeout(Duration::from_secs(20), node.wait_for_heartbeat(false)).await;
+            assert!(result.is_ok(), "{hostile_behavior:?}, has_session {has_session}");
+        });
+    }
+    tasks.join_all().await;
 }
 
 #[tokio::test]
