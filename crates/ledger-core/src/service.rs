@@ -332,8 +332,8 @@ impl LedgerService {
                 self.send_absence_changes(connection_id);
                 Some(build_heartbeat(&self.state, remote_id, Some(sent_at), lease_ms))
             }
-            LedgerRequest::WatchAbsences => {
-                connection.absence_version.get_or_insert(0);
+            LedgerRequest::WatchAbsences { is_enabled } => {
+                connection.absence_version = is_enabled.then_some(0);
                 None
             }
             LedgerRequest::Submit(transaction) => match self.verify_submission(remote_id, &transaction, prepared) {

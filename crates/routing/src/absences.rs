@@ -1,12 +1,14 @@
 //! The nodes that the ledger lists as absent. See journal/absences.md.
 
+use std::{mem::take, sync::Arc};
+
 use foldhash::HashMap;
 use sablewire_proto::{
     NodeId,
     ledger::{AbsenceChange, ChannelEnd},
 };
 
-use crate::{overlay::GraphOverlay, router::Router};
+use crate::{cache::RouteCache, overlay::GraphOverlay, router::Router};
 
 /// In hops, as for a node that has called itself unavailable.
 const ABSENT_NODE_PENALTY: f32 = 8.0;
@@ -61,13 +63,18 @@ impl Router {
         if change.is_complete {
             self.clear_absences();
         }
-        let table = std::sync::Arc::make_mut(&mut self.knowledge.absences);
+        if change.returned_nodes.count_bytes() > 0 {
+            self.cache = RouteCache::default();
+        }
+        let table = Arc::make_mut(&mut self.knowledge.absences);
         change.returned_nodes.list_ends().for_each(|end| table.remove_end(end));
         change.absent_nodes.list_ends().for_each(|end| table.insert_end(&self.graph, end));
     }
 
     pub fn clear_absences(&mut self) {
-        self.knowledge.absences = Default::default();
+        if !take(&mut self.knowledge.absences).node_indices.is_empty() {
+            self.cache = RouteCache::default();
+        }
     }
 
     pub fn is_absent(&self, node_id: &NodeId) -> bool {

@@ -50,7 +50,7 @@ impl Ring {
         }
         let block = service.propose_grants().unwrap();
         service.apply_block(&block);
-        service.handle_request(ConnectionId(WATCHER), LedgerRequest::WatchAbsences);
+        service.handle_request(ConnectionId(WATCHER), LedgerRequest::WatchAbsences { is_enabled: true });
         let (now_ms, silent_nodes, listed_nodes, warned_nodes, probe_count) = Default::default();
         let next_heartbeat_times_ms = vec![0; NODE_COUNT as usize];
         Self {

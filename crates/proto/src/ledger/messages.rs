@@ -308,8 +308,8 @@ pub enum LedgerRequest {
     /// A `Subscribe` from a client that has the [`super::SubscribedRecords`] with `digest`. If those are current,
     /// [`LedgerEvent::RecordsUnchanged`] replaces their events.
     Resubscribe { node_id: NodeId, late_settle_count: u64, digest: [u8; 32] } = 40,
-    /// From now on, [`LedgerEvent::Absences`] precedes the answer to a heartbeat request if the list has changed.
-    WatchAbsences = 41,
+    /// While `is_enabled`, [`LedgerEvent::Absences`] precedes the answer to a heartbeat request if the list has changed.
+    WatchAbsences { is_enabled: bool } = 41,
 }
 
 /// The sums of an account's transfers, modulo 2^64.
@@ -440,7 +440,7 @@ pub enum LedgerEvent {
     GrantedInstance(Option<InstanceId>) = 14,
     /// Answers [`LedgerRequest::Resubscribe`]. The client delivers its own copy of the records instead.
     RecordsUnchanged = 40,
-    /// The changes of the list of absent nodes, which is empty at the start of a connection.
+    /// The changes of the list of absent nodes, which is empty when the client starts to watch it.
     Absences(Vec<AbsenceChange>) = 41,
     /// The subscribed node's channels whose peer has just become absent.
     AbsentPeers(Vec<Scid>) = 42,

@@ -113,6 +113,9 @@ impl Switch {
         if heartbeat.account.fee_paid_msat.max(heartbeat.fee_debt) == Msat::ZERO {
             state.recovery.confirm_new_node();
         }
+        if ledger.end_idle_watch(context) {
+            self.router.clear_absences();
+        }
         self.reconcile_books(&heartbeat);
         self.bound_predecessors();
         self.store_grant_time();

@@ -20,6 +20,7 @@ pub(crate) const MAX_HEARTBEAT_AGE_TICKS: u64 = 1008;
 const USABLE_LEASE_PERCENT: u64 = 90;
 /// A smaller difference between the two clocks is an error of reading them.
 const MIN_CLOCK_STEP_MS: u64 = 100;
+const WATCH_DURATION_MS: u64 = 300_000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -44,7 +45,8 @@ pub(crate) struct LedgerSession {
     /// Only the first of consecutive slow heartbeats is repeated, which spares an overloaded ledger.
     was_heartbeat_slow: bool,
     has_seen_clock_step: bool,
-    is_watching_absences: bool,
+    /// While the node watches the list of absent nodes, the time of its last payment.
+    last_payment_time: Option<NodeTime>,
     fresh_until: NodeTime,
     pub graph: GraphProgress,
 }
@@ -61,7 +63,7 @@ impl LedgerSession {
             may_be_silent: false,
             was_heartbeat_slow: false,
             has_seen_clock_step: false,
-            is_watching_absences: false,
+            last_payment_time: None,
             fresh_until: NodeTime(0),
             graph: GraphProgress::new(graph_version),
         }
@@ -133,16 +135,29 @@ impl LedgerSession {
         self.phase = Phase::Subscribed;
         let request = LedgerRequest::Subscribe { node_id: context.node_id, late_settle_count };
         context.outbox.push_immediate(Output::Ledger(request));
-        if replace(&mut self.is_watching_absences, false) {
-            self.watch_absences(context);
+        if self.last_payment_time.is_some() {
+            self.send_watch_request(context);
         }
         self.request_heartbeat(context);
     }
 
-    /// Makes the heartbeats of this and each later session bring the list of absent nodes, which only a sender needs.
+    /// Makes the heartbeats of the next `WATCH_DURATION_MS` bring the list of absent nodes, which only a sender needs.
     pub fn watch_absences(&mut self, context: &mut Context) {
-        if !replace(&mut self.is_watching_absences, true) && self.is_subscribed() {
-            context.outbox.push_immediate(Output::Ledger(LedgerRequest::WatchAbsences));
+        if self.last_payment_time.replace(context.now()).is_none() {
+            self.send_watch_request(context);
+        }
+    }
+
+    /// Returns whether the node has just stopped watching that list. Call it at a heartbeat, when no change is in transit.
+    pub fn end_idle_watch(&mut self, context: &mut Context) -> bool {
+        let has_ended = self.last_payment_time.take_if(|time| context.now().ms_since(*time) > WATCH_DURATION_MS);
+        has_ended.inspect(|_| self.send_watch_request(context)).is_some()
+    }
+
+    fn send_watch_request(&self, context: &mut Context) {
+        if self.is_subscribed() {
+            let request = LedgerRequest::WatchAbsences { is_enabled: self.last_payment_time.is_some() };
+            context.outbox.push_immediate(Output::Ledger(request));
         }
     }
 
