@@ -3,6 +3,7 @@
 use std::{
     fs,
     io::{self, Read},
+    ops::Range,
     path::Path,
 };
 
@@ -13,7 +14,7 @@ use sablewire_proto::{
 };
 
 /// Names the layout. It also differs in the other byte order.
-const FORMAT_TAG: u64 = u64::from_be_bytes(*b"SWGRAPH3");
+const FORMAT_TAG: u64 = u64::from_be_bytes(*b"SWGRAPH4");
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
@@ -35,7 +36,6 @@ struct Header {
 struct NodeEntry {
     node_id: [u8; 32],
     onion_key: [u8; 32],
-    edge_range: [u32; 2],
     /// The start of the alias, the start of the address, and its end.
     text_offsets: [u32; 3],
     is_announced: u32,
@@ -87,6 +87,8 @@ pub(crate) struct Adjacency<'a> {
     pub edges: &'a [Edge],
     pub outgoing: &'a [EdgeCost],
     pub incoming: &'a [EdgeCost],
+    /// Those of `outgoing`. They are all that a search reads of most edges.
+    pub neighbors: &'a [u32],
 }
 
 #[derive(Clone, Default)]
@@ -94,6 +96,7 @@ pub(crate) struct OwnedAdjacency {
     pub edges: Vec<Edge>,
     pub outgoing: Vec<EdgeCost>,
     pub incoming: Vec<EdgeCost>,
+    pub neighbors: Vec<u32>,
 }
 
 enum Storage {
@@ -108,6 +111,11 @@ enum Section {
     Edges,
     OutgoingCosts,
     IncomingCosts,
+    Neighbors,
+    /// The index of each node's first edge, and the number of edges.
+    EdgeOffsets,
+    /// The index of the first node in each bucket of ids, and the number of nodes. There are as many buckets as nodes.
+    BucketOffsets,
     Text,
 }
 
@@ -124,7 +132,7 @@ pub struct Graph {
     storage: Storage,
     origin: GraphOrigin,
     version: u64,
-    section_offsets: [usize; 7],
+    section_offsets: [usize; 10],
 }
 
 impl Default for GraphOrigin {
@@ -238,11 +246,15 @@ impl OwnedAdjacency {
         let (edge, outgoing) = (Edge::new(channel, side), EdgeCost::new(channel, side, neighbor));
         let incoming = EdgeCost::new(channel, side.opposite(), neighbor);
         match find_edge_index(&self.edges, channel.scid) {
-            Ok(index) => (self.edges[index], self.outgoing[index], self.incoming[index]) = (edge, outgoing, incoming),
+            Ok(index) => {
+                (self.edges[index], self.outgoing[index], self.incoming[index]) = (edge, outgoing, incoming);
+                self.neighbors[index] = neighbor;
+            }
             Err(index) => {
                 self.edges.insert(index, edge);
                 self.outgoing.insert(index, outgoing);
                 self.incoming.insert(index, incoming);
+                self.neighbors.insert(index, neighbor);
             }
         }
     }
@@ -252,8 +264,15 @@ impl OwnedAdjacency {
             self.edges.remove(index);
             self.outgoing.remove(index);
             self.incoming.remove(index);
+            self.neighbors.remove(index);
         }
     }
+}
+
+/// Rises with `node_id`. Chosen ids can fill one bucket, whose search then takes as long as one without buckets.
+fn compute_bucket(node_id: &NodeId, bucket_count: usize) -> usize {
+    let prefix = u32::from_be_bytes(*node_id.0.first_chunk().expect("an id has 32 bytes"));
+    ((u64::from(prefix) * bucket_count as u64) >> 32) as usize
 }
 
 pub(crate) fn find_edge_index(edges: &[Edge], scid: Scid) -> Result<usize, usize> {
@@ -290,16 +309,17 @@ impl Graph {
         }
 
         let (mut nodes, mut merged, mut text) = (Vec::new(), OwnedAdjacency::default(), Vec::<u8>::new());
+        let mut edge_offsets = vec![0];
         for ((node_id, announcement), adjacency) in announcements.into_iter().zip(adjacencies) {
             let (alias, address) = announcement.map_or(("", ""), |node| (node.alias.as_str(), node.address.as_str()));
-            let edge_start = merged.edges.len() as u32;
             merged.edges.extend(adjacency.edges);
             merged.outgoing.extend(adjacency.outgoing);
             merged.incoming.extend(adjacency.incoming);
+            merged.neighbors.extend(adjacency.neighbors);
+            edge_offsets.push(merged.edges.len() as u32);
             nodes.push(NodeEntry {
                 node_id: node_id.0,
                 onion_key: announcement.map_or([0; 32], |node| node.onion_key.0),
-                edge_range: [edge_start, merged.edges.len() as u32],
                 text_offsets: ["", alias, address].map(|part| {
                     text.extend(part.as_bytes());
                     text.len() as u32
@@ -307,6 +327,9 @@ impl Graph {
                 is_announced: announcement.is_some().into(),
             });
         }
+        let count_nodes_before =
+            |bucket| node_ids.partition_point(|id| compute_bucket(id, node_ids.len()) < bucket) as u32;
+        let bucket_offsets = Vec::from_iter((0..=node_ids.len()).map(count_nodes_before));
         text.resize(text.len().next_multiple_of(8), 0);
         let mut header = Header {
             format_tag: FORMAT_TAG,
@@ -318,12 +341,15 @@ impl Graph {
             text_length: text.len() as u32,
             checksum: 0,
         };
-        let sections: [&[u8]; 6] = [
+        let sections: [&[u8]; 9] = [
             cast_slice(&nodes),
             cast_slice(&channels),
             cast_slice(&merged.edges),
             cast_slice(&merged.outgoing),
             cast_slice(&merged.incoming),
+            cast_slice(&merged.neighbors),
+            cast_slice(&edge_offsets),
+            cast_slice(&bucket_offsets),
             &text,
         ];
         header.checksum = header.compute_checksum(&sections);
@@ -372,6 +398,7 @@ impl Graph {
     fn from_storage(storage: Storage) -> Option<Self> {
         let header: Header = bytemuck::pod_read_unaligned(storage.as_bytes().get(..size_of::<Header>())?);
         let edge_count = 2 * header.channel_count as usize;
+        let offset_table_bytes = (header.node_count as usize + 1) * size_of::<u32>();
         let lengths = [
             size_of::<Header>(),
             header.node_count as usize * size_of::<NodeEntry>(),
@@ -379,6 +406,9 @@ impl Graph {
             edge_count * size_of::<Edge>(),
             edge_count * size_of::<EdgeCost>(),
             edge_count * size_of::<EdgeCost>(),
+            edge_count * size_of::<u32>(),
+            offset_table_bytes,
+            offset_table_bytes,
             header.text_length as usize,
         ];
         let mut offset = 0usize;
@@ -398,14 +428,15 @@ impl Graph {
         let (node_count, channels) = (self.node_count(), self.get_section::<ChannelEntry>(Section::Channels));
         let costs =
             [Section::OutgoingCosts, Section::IncomingCosts].map(|section| self.get_section::<EdgeCost>(section));
-        self.nodes()
-            .iter()
-            .all(|node| is_range(&node.edge_range, edge_count) && is_range(&node.text_offsets, text_length))
+        self.nodes().iter().all(|node| is_range(&node.text_offsets, text_length))
+            && is_range(self.get_section(Section::EdgeOffsets), edge_count)
+            && is_range(self.get_section(Section::BucketOffsets), node_count as usize)
             && channels.iter().flat_map(|channel| channel.nodes).all(|node_index| node_index < node_count)
-            && costs
-                .into_iter()
-                .flatten()
-                .all(|cost| cost.neighbor < node_count && cost.base_fee >= 0.0 && cost.fee_rate >= 0.0)
+            && costs.into_iter().flat_map(|costs| costs.iter().zip(self.get_section::<u32>(Section::Neighbors))).all(
+                |(cost, neighbor)| {
+                    cost.neighbor == *neighbor && *neighbor < node_count && cost.base_fee >= 0.0 && cost.fee_rate >= 0.0
+                },
+            )
     }
 
     pub fn version(&self) -> u64 {
@@ -429,6 +460,7 @@ impl Graph {
         self.find_node_index(node_id).map_or(0, |node_index| self.get_adjacency(node_index).edges.len())
     }
 
+    #[inline]
     fn get_section<T: Pod>(&self, section: Section) -> &[T] {
         let index = section as usize;
         cast_slice(&self.storage.as_bytes()[self.section_offsets[index]..self.section_offsets[index + 1]])
@@ -443,7 +475,10 @@ impl Graph {
     }
 
     pub(crate) fn find_node_index(&self, node_id: &NodeId) -> Option<u32> {
-        self.nodes().binary_search_by(|node| node.node_id.cmp(&node_id.0)).ok().map(|index| index as u32)
+        let offsets: &[u32] = self.get_section(Section::BucketOffsets);
+        let &[start, end] = offsets[compute_bucket(node_id, offsets.len() - 1)..].first_chunk()?;
+        let bucket = &self.nodes()[start as usize..end as usize];
+        bucket.binary_search_by(|node| node.node_id.cmp(&node_id.0)).ok().map(|index| start + index as u32)
     }
 
     pub(crate) fn find_channel(&self, scid: Scid) -> Option<ChannelEntry> {
@@ -478,13 +513,24 @@ impl Graph {
         Some(GraphNode { node_id, onion_key: onion_key?, alias, address })
     }
 
+    #[inline]
+    fn get_edge_range(&self, node_index: u32) -> Range<usize> {
+        let offsets = self.get_section::<u32>(Section::EdgeOffsets).get(node_index as usize..);
+        offsets.and_then(<[_]>::first_chunk).map_or(0..0, |&[start, end]| start as usize..end as usize)
+    }
+
+    #[inline]
+    pub(crate) fn get_neighbors(&self, node_index: u32) -> &[u32] {
+        &self.get_section(Section::Neighbors)[self.get_edge_range(node_index)]
+    }
+
     pub(crate) fn get_adjacency(&self, node_index: u32) -> Adjacency<'_> {
-        let Some(node) = self.nodes().get(node_index as usize) else { return Adjacency::default() };
-        let range = node.edge_range[0] as usize..node.edge_range[1] as usize;
+        let range = self.get_edge_range(node_index);
         Adjacency {
             edges: &self.get_section(Section::Edges)[range.clone()],
             outgoing: &self.get_section(Section::OutgoingCosts)[range.clone()],
-            incoming: &self.get_section(Section::IncomingCosts)[range],
+            incoming: &self.get_section(Section::IncomingCosts)[range.clone()],
+            neighbors: &self.get_section(Section::Neighbors)[range],
         }
     }
 }

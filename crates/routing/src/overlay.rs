@@ -155,8 +155,13 @@ impl GraphOverlay {
 
     fn copy_adjacency(&mut self, node_index: u32) -> &mut OwnedAdjacency {
         Arc::make_mut(self.adjacencies.entry(node_index).or_insert_with(|| {
-            let Adjacency { edges, outgoing, incoming } = self.base.get_adjacency(node_index);
-            Arc::new(OwnedAdjacency { edges: edges.to_vec(), outgoing: outgoing.to_vec(), incoming: incoming.to_vec() })
+            let Adjacency { edges, outgoing, incoming, neighbors } = self.base.get_adjacency(node_index);
+            Arc::new(OwnedAdjacency {
+                edges: edges.to_vec(),
+                outgoing: outgoing.to_vec(),
+                incoming: incoming.to_vec(),
+                neighbors: neighbors.to_vec(),
+            })
         }))
     }
 
@@ -187,8 +192,11 @@ impl GraphOverlay {
 
     /// Returns the approximate and the exact terms of each channel from `payer` to `payee`.
     pub(crate) fn find_edges(&self, payer: u32, payee: u32) -> impl Iterator<Item = (&EdgeCost, &Edge)> {
-        let Adjacency { edges, outgoing, .. } = self.get_adjacency(payer);
-        outgoing.iter().zip(edges).filter(move |(terms, _)| terms.neighbor == payee)
+        let Adjacency { edges, outgoing, neighbors, .. } = self.get_adjacency(payer);
+        // `contains` compares many at once.
+        let chunks = neighbors.chunks(64).enumerate().filter(move |(_, chunk)| chunk.contains(&payee));
+        let indices = chunks.flat_map(|(chunk_index, chunk)| (64 * chunk_index..).take(chunk.len()));
+        indices.filter(move |index| neighbors[*index] == payee).map(|index| (&outgoing[index], &edges[index]))
     }
 
     pub(crate) fn find_edge(&self, (payer, payee): (u32, u32), scid: Scid) -> Option<(&EdgeCost, &Edge)> {
@@ -197,9 +205,17 @@ impl GraphOverlay {
         (outgoing[index].neighbor == payee).then(|| (&outgoing[index], &edges[index]))
     }
 
+    /// Is cheaper than `get_adjacency`.
+    #[inline]
+    pub(crate) fn get_neighbors(&self, node_index: u32) -> &[u32] {
+        self.adjacencies.get(&node_index).map_or_else(|| self.base.get_neighbors(node_index), |owned| &owned.neighbors)
+    }
+
     pub(crate) fn get_adjacency(&self, node_index: u32) -> Adjacency<'_> {
         match self.adjacencies.get(&node_index).map(Arc::as_ref) {
-            Some(OwnedAdjacency { edges, outgoing, incoming }) => Adjacency { edges, outgoing, incoming },
+            Some(OwnedAdjacency { edges, outgoing, incoming, neighbors }) => {
+                Adjacency { edges, outgoing, incoming, neighbors }
+            }
             None => self.base.get_adjacency(node_index),
         }
     }

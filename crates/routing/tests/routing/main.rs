@@ -104,6 +104,47 @@ fn find_route_matches_the_least_cost_on_random_graphs() {
     }
 }
 
+/// Half of the channels end at one of three hubs, which have several words of the search's bitmaps as neighbors.
+#[test]
+fn find_route_matches_the_least_cost_with_hubs_and_penalties() {
+    const NODE_COUNT: u8 = 250;
+    const UNAVAILABLE_NODE_COST_MSAT: u64 = 8 * HOP_COST_MSAT;
+    for (seed, max_fee) in (0..12).zip([100, 5000, 60_000].into_iter().cycle()) {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut channels: Vec<_> = (0..rng.random_range(300..700))
+            .map(|scid| {
+                let first = rng.random_range(0..if scid % 2 == 0 { 3 } else { NODE_COUNT - 1 });
+                let nodes = [first, rng.random_range(first + 1..NODE_COUNT)];
+                build_channel(scid, nodes, [rng.random_range(0..max_fee), rng.random_range(0..max_fee)])
+            })
+            .collect();
+        let nodes = (0..NODE_COUNT).map(build_node).collect();
+        let snapshot = GraphSnapshot { version: 1, nodes, channels: channels.clone() };
+        let mut router = Router::new(Arc::new(Graph::from_snapshot(&snapshot)));
+        let penalized: Vec<_> = (0..NODE_COUNT).filter(|_| rng.random_bool(0.3)).map(|id| NodeId([id; 32])).collect();
+        for node_id in &penalized {
+            router.penalize_node(Timestamp(0), node_id);
+            for channel in &mut channels {
+                for (_, policy) in channel.nodes.iter().zip(&mut channel.policies).filter(|end| end.0 == node_id) {
+                    policy.as_mut().unwrap().base_fee_msat += Msat(UNAVAILABLE_NODE_COST_MSAT);
+                }
+            }
+        }
+        let source = rng.random_range(0..if seed % 2 == 0 { 3 } else { NODE_COUNT });
+        let expected_costs = compute_least_costs(&channels, NodeId([source; 32]), 16);
+        for target in (0..NODE_COUNT).filter(|target| *target != source) {
+            let route = router.find_route(&RouteQuery { max_hop_count: 99, ..build_query(source, target) });
+            let cost = route.ok().map(|hops| {
+                let penalized_count = hops.iter().rev().skip(1).filter(|hop| penalized.contains(&hop.payee)).count();
+                hops.len() as u64 * HOP_COST_MSAT
+                    + penalized_count as u64 * UNAVAILABLE_NODE_COST_MSAT
+                    + hops[1..].iter().map(|hop| hop.policy.base_fee_msat.0).sum::<u64>()
+            });
+            assert_eq!(cost, expected_costs.get(&NodeId([target; 32])).copied(), "seed {seed}, target {target}");
+        }
+    }
+}
+
 #[test]
 fn find_route_respects_the_query() {
     let mut router = Router::new(Arc::new(build_diamond()));

@@ -47,6 +47,9 @@ enum Benchmark {
         /// The fee limit of every payment [default: none]
         #[arg(long, value_name = "MSAT")]
         fee_limit_msat: Option<u64>,
+        /// Empty the processor's caches before each timed search, as other processes do on a busy machine
+        #[arg(long)]
+        cold: bool,
     },
 }
 
@@ -56,9 +59,9 @@ pub fn run(arguments: Arguments) -> CommandResult {
         Benchmark::Hub(options) => print!("{}", run_launcher(measure_hub(*options))?),
         Benchmark::Ledger(options) => print!("{}", run_launcher(measure_ledger(options))?),
         Benchmark::Startup(options) => run_launcher(measure_startup(*options, |line| println!("{line}")))?,
-        Benchmark::Pathfinding { scenario_directory, fee_limit_msat } => {
+        Benchmark::Pathfinding { scenario_directory, fee_limit_msat, cold } => {
             let scenario = Scenario::read(&scenario_directory).map_err(Failure::invalid_input)?;
-            let (durations, route_count) = measure_pathfinding(&scenario, fee_limit_msat.map(Msat));
+            let (durations, route_count) = measure_pathfinding(&scenario, fee_limit_msat.map(Msat), cold);
             println!("searches: {}, with a route: {route_count}", durations.len());
             if let Some(p99) = durations.get(durations.len() * 99 / 100) {
                 println!("mean: {:.1?}, p99: {p99:.1?}", durations.iter().sum::<Duration>() / durations.len() as u32);
