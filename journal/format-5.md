@@ -66,5 +66,5 @@ A forwarder's layer has the upfront fee in 7 bytes, and a byte of flags. With no
 
 ## Prepayments
 
-The forwarder's layer needs nothing: a prepayment is the difference between the incoming and the outgoing upfront fee. A failure's message has
+A prepayment is the difference between the incoming and the outgoing upfront fee. The id of a [voucher](K352.md) takes the top three bytes of the forwarder's expiry, which earlier onions have as zero. A failure's message has
 16 bytes, of which the code takes one. A quote takes the next seven, and the last eight stay zero to mark the failing node's layer.

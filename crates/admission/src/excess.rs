@@ -9,7 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 const RESERVE_TAG: u32 = u32::MAX;
 /// Replaces `RESERVE_TAG` if `is_liquidity_only` is set. It is also a NaN.
 const LIQUIDITY_ONLY_TAG: u32 = u32::MAX - 1;
-/// Each of these NaNs precedes all that, if `is_long` is set, and if `credit_lock` follows.
+/// Each of these NaNs precedes all that: if `is_unclaimable` is set, if `is_long` is set, and if `credit_lock` follows.
+const UNCLAIMABLE_TAG: u32 = u32::MAX - 4;
 const LONG_TAG: u32 = u32::MAX - 2;
 const CREDIT_TAG: u32 = u32::MAX - 3;
 
@@ -32,11 +33,16 @@ pub(crate) struct Excess {
     pub is_liquidity_only: bool,
     /// The HTLC can hold its slot for longer than [`crate::Request::short_hold_ms`].
     pub is_long: bool,
+    /// The forward's fees do not pay for its registration.
+    pub is_unclaimable: bool,
     pub credit_lock: Option<CreditLock>,
 }
 
 impl BorshSerialize for Excess {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if self.is_unclaimable {
+            UNCLAIMABLE_TAG.serialize(writer)?;
+        }
         if self.is_long {
             LONG_TAG.serialize(writer)?;
         }
@@ -55,6 +61,10 @@ impl BorshSerialize for Excess {
 impl BorshDeserialize for Excess {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (mut tag, mut credit_lock) = (u32::deserialize_reader(reader)?, None);
+        let is_unclaimable = tag == UNCLAIMABLE_TAG;
+        if is_unclaimable {
+            tag = u32::deserialize_reader(reader)?;
+        }
         let is_long = tag == LONG_TAG;
         if is_long {
             tag = u32::deserialize_reader(reader)?;
@@ -66,6 +76,7 @@ impl BorshDeserialize for Excess {
             RESERVE_TAG | LIQUIDITY_ONLY_TAG => BorshDeserialize::deserialize_reader(reader)?,
             bits => (0, borsh::from_slice(&bits.to_le_bytes())?),
         };
-        Ok(Self { burst_share, reserve_msat, is_liquidity_only: tag == LIQUIDITY_ONLY_TAG, is_long, credit_lock })
+        let is_liquidity_only = tag == LIQUIDITY_ONLY_TAG;
+        Ok(Self { burst_share, reserve_msat, is_liquidity_only, is_long, is_unclaimable, credit_lock })
     }
 }

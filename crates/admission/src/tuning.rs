@@ -81,6 +81,9 @@ pub(crate) struct Tuning {
     // Prepayments.
     /// A channel without a recent jam takes no prepayment for liquidity while other HTLCs hold less than this part of it.
     pub min_prepaid_liquidity_share: f64,
+    /// Unclaimable HTLCs make forwards prepay once they exceed this part of the slots, and fill the second part with the pending ones.
+    pub min_withheld_share: f64,
+    pub max_unpriced_slot_share: f64,
     /// A forwarder accepts this part of the slot prepayment that it quotes, so that a quote stays valid while the fee drifts.
     pub quote_tolerance: f64,
     /// A pair earns this part of a typical fee as credit for each payment of its reputation.
@@ -188,6 +191,8 @@ pub(crate) const TUNING: Tuning = Tuning {
     usual_unsettled_count: 8,
 
     min_prepaid_liquidity_share: 0.25,
+    min_withheld_share: 1.0 / 16.0,
+    max_unpriced_slot_share: 0.85,
     quote_tolerance: 0.75,
     prepayment_credit_share: 0.03,
     max_prepayment_credit: 32.0,

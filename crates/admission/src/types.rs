@@ -148,6 +148,16 @@ impl Grant {
         self.headroom.decode_rank().slots as u32
     }
 
+    /// Records whether the forward's advertised fee is below `claim_cost_msat`, which is what its registration costs.
+    pub fn set_claim_cost(&mut self, claim_cost_msat: u64) {
+        self.excess.is_unclaimable = self.fee_msat < claim_cost_msat as f32;
+    }
+
+    /// Returns whether the forward pays too little for its registration, so that its sender can withhold the settle for free.
+    pub fn is_unclaimable(&self) -> bool {
+        self.excess.is_unclaimable
+    }
+
     /// The rule that would have refused this HTLC without observe-only mode.
     pub fn observed_refusal(&self) -> Option<Refusal> {
         if let Charge::Observed(refusal) = self.charge { Some(refusal) } else { None }

@@ -1,8 +1,38 @@
-//! The fulfilled HTLCs that await their settle. Their sender holds them, so they raise its rank and have no price.
+//! The fulfilled HTLCs that await their settle. Their sender holds them, so they raise its rank and have no price
+//! in reputation. See journal/withheld-settles.md.
 
 use foldhash::HashMap;
 
-use crate::{pending::CLASS_COUNT, tuning::TUNING, types::Grant};
+use crate::{
+    pending::CLASS_COUNT,
+    tuning::TUNING,
+    types::{Grant, Request},
+    usage::Usage,
+};
+
+/// The unsettled HTLCs of a channel that no registration will end, while they are a load that makes forwards prepay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WithheldLoad {
+    pub(crate) htlc_count: u32,
+    /// They and the pending HTLCs leave unendorsed HTLCs few slots.
+    pub(crate) takes_slots: bool,
+}
+
+impl WithheldLoad {
+    /// Returns `None` unless the `unclaimable` HTLCs take the slots beside `pending_count` others, or the liquidity.
+    pub fn detect_load(request: &Request, pending_count: u32, unclaimable: Usage) -> Option<Self> {
+        let Usage { htlc_count, amount_msat } = unclaimable;
+        if u64::from(htlc_count) <= TUNING.usual_unsettled_count {
+            return None;
+        }
+        let slot_limit = f64::from(request.slot_limit);
+        let takes_slots = f64::from(htlc_count) > TUNING.min_withheld_share * slot_limit
+            && f64::from(htlc_count + pending_count) >= TUNING.max_unpriced_slot_share * slot_limit;
+        let limit_msat = request.balance_msat.saturating_add(amount_msat).min(request.max_in_flight_msat);
+        let takes_liquidity = amount_msat as f64 >= TUNING.min_prepaid_liquidity_share * limit_msat as f64;
+        (takes_slots || takes_liquidity).then_some(Self { htlc_count, takes_slots })
+    }
+}
 
 /// The unsettled forwards of one outgoing channel, by incoming channel id.
 #[derive(Default)]

@@ -15,6 +15,8 @@ use crate::{
 
 /// A jam that fails sooner was refused.
 const MIN_HELD_MS: u64 = 200;
+/// A crowded target has registered a fulfilled jam by then, although a sender that withholds its settle pays later.
+const MAX_UNSETTLED_MS: u64 = 17_000;
 
 /// Success rates are those of the attack phase, and `None` without such payments.
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
@@ -126,7 +128,9 @@ fn sum_jam_costs_msat(environment: &Environment, scenario: &Scenario, records: &
         let is_counted = scenario.attackers.contains(&row.sender)
             && (row.route.is_none() || is_forwarded_over(row, environment.target()))
             && (result.is_settled() || result.latency_ms >= MIN_HELD_MS);
-        let share = (end_ms.saturating_sub(row.time_ms) as f64 / result.latency_ms.max(1) as f64).min(1.0);
+        let hold_ms =
+            if result.is_settled() { result.latency_ms.min(row.hold_ms + MAX_UNSETTLED_MS) } else { result.latency_ms };
+        let share = (end_ms.saturating_sub(row.time_ms) as f64 / hold_ms.max(1) as f64).min(1.0);
         is_counted.then(|| share * (result.success_fee_msat + result.upfront_fee_msat).0 as f64)
     });
     costs_msat.sum::<f64>() as u64

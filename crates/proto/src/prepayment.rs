@@ -1,5 +1,7 @@
 //! The terms on which a congested forwarder takes a part of its success fee upfront. See docs/admission.md.
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 use crate::{Msat, graph::ChannelPolicy};
 
 /// A forwarder may price a slot like a payment of at most this amount.
@@ -13,6 +15,14 @@ const SHORT_HOLD_TICKS: u64 = 6;
 /// The bytes of a [`Quote`] in a failure.
 pub(crate) const QUOTE_BYTES: usize = 7;
 const SHORT_HOLD_FLAG: u64 = 1 << (8 * QUOTE_BYTES - 1);
+
+/// A forwarder that has held a failed attempt for at most this long deducts its prepayment from a retry.
+pub const MAX_VOUCHER_HOLD_MS: u64 = 1000;
+
+/// Names a prepayment that a forwarder has kept. It has 24 bits, which only that forwarder and the sender can derive.
+/// The default names none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct VoucherId(pub u32);
 
 /// What a forwarder requires of HTLCs on a congested channel. It does not depend on their amount.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -33,7 +33,7 @@ pub use knowledge::AttemptOutcome;
 pub use latency::AttemptTiming;
 pub use overlay::GraphOverlay;
 pub use parts::{MAX_PART_COUNT, PaymentPlan, is_evidently_likely};
-pub use prepayments::Prepayments;
+pub use prepayments::{Prepayments, Voucher};
 pub use query::{AttemptKind, ExpiryLimits, Limit, RouteQuery};
 pub use route::{HtlcTerms, RouteHop};
 pub use router::{Router, SearchCounts};

@@ -3,7 +3,7 @@
 use foldhash::HashMap;
 use sablewire_proto::{
     MAX_EXPIRY_TICKS, Msat, NodeId, Scid, Timestamp,
-    prepayment::{MAX_SLOT_AMOUNT, Quote},
+    prepayment::{MAX_SLOT_AMOUNT, Quote, VoucherId},
 };
 
 use crate::{
@@ -60,6 +60,33 @@ impl Prepayments {
 
     pub fn includes_hop(self, hop_index: usize) -> bool {
         self.hop_mask.unbounded_shr(hop_index as u32) & 1 == 1
+    }
+}
+
+/// A prepayment that `forwarder` has kept of a failed attempt, and deducts from the next one.
+#[derive(Clone, Copy, Debug)]
+pub struct Voucher {
+    pub forwarder: NodeId,
+    pub id: VoucherId,
+    pub amount: Msat,
+}
+
+impl Voucher {
+    /// Returns the voucher that the payee of `route[hop_index]` redeems. A route that repeats a forwarder names it the first time.
+    pub fn find_for_hop<'a>(vouchers: &'a [Self], route: &[RouteHop], hop_index: usize) -> Option<&'a Self> {
+        let voucher = vouchers.iter().find(|voucher| voucher.forwarder == route[hop_index].payee)?;
+        route[..hop_index].iter().all(|hop| hop.payee != voucher.forwarder).then_some(voucher)
+    }
+}
+
+impl RouteHop {
+    /// Returns the part of the upfront fee of the hop `incoming` that prepays this one.
+    pub fn measure_prepayment(&self, incoming: &Self) -> Msat {
+        incoming.htlc.upfront_fee.saturating_sub(self.htlc.upfront_fee).saturating_sub(self.compute_upfront_fee())
+    }
+
+    fn compute_upfront_fee(&self) -> Msat {
+        self.policy.compute_upfront_fee(self.htlc.amount, self.htlc.expiry_ticks.min(MAX_EXPIRY_TICKS))
     }
 }
 
@@ -137,38 +164,50 @@ impl Router {
         table.losses.insert(node, (penalty, now));
     }
 
-    /// Returns `route` with the prepayments that its forwarders have recently quoted, or `None` if there are none.
-    pub fn add_prepayments(&self, now: Timestamp, route: &[RouteHop]) -> Option<(Vec<RouteHop>, Prepayments)> {
+    /// Returns `route` with `vouchers` deducted, and if `pays_quotes` with the prepayments that its forwarders have recently
+    /// quoted, or `None` if neither changes it. A voucher counts towards a prepayment.
+    pub fn add_prepayments(
+        &self,
+        now: Timestamp,
+        route: &[RouteHop],
+        vouchers: &[Voucher],
+        pays_quotes: bool,
+    ) -> Option<(Vec<RouteHop>, Prepayments)> {
         let table = &self.knowledge.quotes;
-        if table.quotes.is_empty() {
+        if vouchers.is_empty() && (table.quotes.is_empty() || !pays_quotes) {
             return None;
         }
-        let (mut route, mut prepayments) = (route.to_vec(), Prepayments::default());
+        let (mut route, mut prepayments, mut is_changed) = (route.to_vec(), Prepayments::default(), false);
         for hop_index in (1..route.len()).rev() {
-            let RouteHop { policy, payee, htlc, .. } = route[hop_index];
-            let incoming = &mut route[hop_index - 1];
-            let pair = self.index_pair(&incoming.payee, &payee);
+            let hop @ RouteHop { policy, payee, htlc, .. } = route[hop_index];
+            let voucher = Voucher::find_for_hop(vouchers, &route, hop_index - 1);
+            let (incoming, deduction) =
+                (&mut route[hop_index - 1], voucher.map_or(Msat::ZERO, |voucher| voucher.amount));
+            let pair = self.index_pair(&incoming.payee, &payee).filter(|_| pays_quotes);
             let prepayment = match pair.and_then(|pair| table.find_quote(now, pair)) {
                 Some(StoredQuote { quote, .. }) => {
                     prepayments.hop_mask |= 1 << hop_index;
                     prepayments.has_scarce_slots |= quote.min_prepayment > Msat::ZERO;
                     prepayments.requires_short_hold |= quote.requires_short_hold;
                     let min_prepayment = quote.min_prepayment.min(policy.compute_prepayment(MAX_SLOT_AMOUNT));
-                    policy.compute_prepayment(htlc.amount).max(min_prepayment)
+                    policy.compute_prepayment(htlc.amount).max(min_prepayment).max(deduction)
                 }
-                None if prepayments.is_empty() => continue,
-                None => Msat::ZERO,
+                None if !is_changed && voucher.is_none() => continue,
+                None => deduction,
             };
+            is_changed = true;
             let success_fee = policy.deduct_prepayment(htlc.amount, prepayment);
-            let upfront_fee = policy.compute_upfront_fee(htlc.amount, htlc.expiry_ticks.min(MAX_EXPIRY_TICKS));
             let min_amount = incoming.policy.min_htlc_msat.min(incoming.htlc.amount);
             incoming.htlc = HtlcTerms {
                 amount: htlc.amount.saturating_add(success_fee).max(min_amount),
-                upfront_fee: htlc.upfront_fee.saturating_add(upfront_fee).saturating_add(prepayment),
+                upfront_fee: htlc
+                    .upfront_fee
+                    .saturating_add(hop.compute_upfront_fee())
+                    .saturating_add(prepayment - deduction),
                 ..incoming.htlc
             };
         }
-        (!prepayments.is_empty()).then_some((route, prepayments))
+        is_changed.then_some((route, prepayments))
     }
 
     fn index_pair(&self, payer: &NodeId, payee: &NodeId) -> Option<Pair> {

@@ -33,6 +33,7 @@ define_situations! {
     ParallelForward => "forwards on a parallel channel",
     Quote => "quotes",
     PrepaidForward => "settled forwards with a prepayment",
+    RedeemedVoucher => "settled forwards with a voucher",
     PaymentInParts => "payments settled in parts",
     RegisteredParts => "of those, with a registered lock",
     ReplacedPart => "of those, with a replaced part",

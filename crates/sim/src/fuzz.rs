@@ -60,6 +60,7 @@ pub fn check_onion_decoder(mask: &[u8]) -> bool {
         amount: Msat(1),
         expiry: <_>::default(),
         upfront_fee: Msat(1),
+        voucher_id: Default::default(),
         flags: 0,
     };
     let hops = vec![(keyring.onion_key(), payload); 1 + mask.len() % MAX_HOP_COUNT];

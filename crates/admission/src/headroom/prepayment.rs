@@ -12,6 +12,7 @@ use crate::{
     reputation::{Reputation, prune_lower_half},
     tuning::TUNING,
     types::{Grant, Pair, Request, Resolution},
+    unsettled::WithheldLoad,
 };
 
 /// A sum of credit locks below this is a rounding error.
@@ -26,6 +27,9 @@ pub struct PrepaymentTerms {
     pub required_msat: u64,
     /// The highest minimum that senders accept in a quote.
     pub max_slot_prepayment_msat: u64,
+    /// The fees that pay for the registration of one forward.
+    pub claim_cost_msat: u64,
+    pub withheld_load: Option<WithheldLoad>,
 }
 
 /// Why an HTLC with a [`Grant`] is refused. `min_prepayment_msat` is the minimum to quote, which is 0 unless slots are scarce.
@@ -58,6 +62,7 @@ impl CreditDebts {
     }
 
     /// Charges the part of its longest hold for which `grant` was pending. Only a fulfill within the resolution period is free.
+    /// That of an unclaimable forward is charged in full until its settle.
     pub fn record_resolution(
         &mut self,
         config: &AdmissionConfig,
@@ -68,13 +73,23 @@ impl CreditDebts {
         decay: Decay,
     ) {
         let Some(CreditLock { amount, max_hold_ms }) = grant.excess.credit_lock else { return };
-        if resolution.is_fulfilled && config.count_periods(resolution.hold_ms) <= 1.0 {
-            return;
+        let is_free = resolution.is_fulfilled && config.count_periods(resolution.hold_ms) <= 1.0;
+        let hold_share = if is_free { 0.0 } else { (resolution.hold_ms as f64 / f64::from(max_hold_ms)).min(1.0) };
+        let share = hold_share + f64::from(resolution.is_fulfilled && grant.is_unclaimable());
+        if share > 0.0 {
+            let (_, debt) = self.compute_credit(reputation, pair, decay);
+            self.0.entry(pair).or_default().update_value(decay, |_| debt + share * f64::from(amount));
+            prune_lower_half(&mut self.0, |debt| debt.get_value(decay));
         }
-        let (_, debt) = self.compute_credit(reputation, pair, decay);
-        let forfeit = f64::from(amount) * (resolution.hold_ms as f64 / f64::from(max_hold_ms)).min(1.0);
-        self.0.entry(pair).or_default().update_value(decay, |_| debt + forfeit);
-        prune_lower_half(&mut self.0, |debt| debt.get_value(decay));
+    }
+
+    /// Returns what the fulfill of `grant` has been charged until its settle.
+    pub fn record_settle(&mut self, grant: &Grant, pair: Pair, decay: Decay) {
+        if let Some(lock) = grant.excess.credit_lock.filter(|_| grant.is_unclaimable())
+            && let Some(debt) = self.0.get_mut(&pair)
+        {
+            debt.subtract_value(decay, lock.amount.into());
+        }
     }
 }
 
@@ -91,13 +106,20 @@ pub(crate) fn check_prepayment(
     let (score, rank) = (context.reputation.get_score(pair.1), grant.headroom.decode_rank());
     let channel = describe_channel(context, request, &score, decay);
     let [needs_slot, needs_liquidity] = channel.find_contested_resources();
-    if !needs_slot && !needs_liquidity {
+    let withheld_count = terms.withheld_load.filter(|load| load.takes_slots).map_or(0, |load| load.htlc_count);
+    let needs_slot = needs_slot || withheld_count > 0;
+    // Only a prepayment, or credit that the pair has earned, keeps one more settle from being withheld for free.
+    let needs_claim = terms.withheld_load.is_some() && grant.excess.is_unclaimable;
+    if !needs_slot && !needs_liquidity && !needs_claim {
         return Ok(None);
     }
     // A tiny HTLC has almost no fee, and takes a whole slot.
     let typical_fee_msat = request.compute_fee_msat(context.reputation.typical_amount.get_amount_msat(decay));
-    let slot_prepayment_msat = ((typical_fee_msat / 2.0).ceil() as u64).min(terms.max_slot_prepayment_msat);
-    let min_prepayment_msat = if needs_slot { slot_prepayment_msat } else { 0 };
+    let slot_prepayment_msat = if needs_slot { typical_fee_msat / 2.0 } else { 0.0 };
+    let claim_prepayment_msat =
+        terms.withheld_load.map_or(0.0, |_| terms.claim_cost_msat as f64 / TUNING.quote_tolerance);
+    let min_prepayment_msat =
+        (slot_prepayment_msat.max(claim_prepayment_msat).ceil() as u64).min(terms.max_slot_prepayment_msat);
 
     let required_msat = terms.required_msat.max(min_prepayment_msat);
     let is_prepaid =
@@ -118,6 +140,7 @@ pub(crate) fn check_prepayment(
     let channel_credit = routine_count + TUNING.min_channel_credit;
     let pair_share = context.reputation.get_pair_fees_msat(pair, decay) / score.outgoing_fees.get_value(decay).max(1.0);
     if grant.is_endorsed
+        && !needs_claim
         && request.remaining_ticks <= TUNING.long_expiry_ticks
         && credit > -TUNING.max_pair_overdraft
         && channel.exposure.locked_credit + amount <= channel_credit
@@ -129,7 +152,9 @@ pub(crate) fn check_prepayment(
     // A large HTLC pays as much for each second of a long hold as a short one does.
     let is_large = terms.required_msat as f64 >= count_short_holds(request.max_hold_ticks) * min_prepayment_msat as f64;
     if needs_slot && grant.excess.is_long && !is_large {
-        check_long_htlcs(&channel.exposure, request.slot_limit.into(), rank.slots, min_prepayment_msat)?;
+        let exposure =
+            Exposure { long_count: channel.exposure.long_count + f64::from(withheld_count), ..channel.exposure };
+        check_long_htlcs(&exposure, request.slot_limit.into(), rank.slots, min_prepayment_msat)?;
     }
     if is_prepaid {
         return Ok(None);

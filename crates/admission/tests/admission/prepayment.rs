@@ -8,8 +8,13 @@ const CUSTOMER: u64 = 1;
 const NEWCOMER: u64 = 9;
 /// Half of the success fee of `build_request`.
 const PREPAYMENT_MSAT: u64 = 500;
-const UNPAID: PrepaymentTerms =
-    PrepaymentTerms { prepaid_msat: 0, required_msat: PREPAYMENT_MSAT, max_slot_prepayment_msat: u64::MAX };
+const UNPAID: PrepaymentTerms = PrepaymentTerms {
+    prepaid_msat: 0,
+    required_msat: PREPAYMENT_MSAT,
+    max_slot_prepayment_msat: u64::MAX,
+    claim_cost_msat: 0,
+    withheld_load: None,
+};
 const PAID: PrepaymentTerms = PrepaymentTerms { prepaid_msat: PREPAYMENT_MSAT, ..UNPAID };
 const QUOTE: PrepaymentRefusal =
     PrepaymentRefusal::Unpaid { required_msat: PREPAYMENT_MSAT, min_prepayment_msat: PREPAYMENT_MSAT };

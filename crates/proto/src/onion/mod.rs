@@ -7,6 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use failure::{Failure, FailureCode, FailurePacket};
 pub use packet::{BuildResult, HopPayload, OnionPacket, OnionRequest, PeeledOnion};
 
+use crate::prepayment::VoucherId;
+
 /// The most hops in a route.
 pub const MAX_HOP_COUNT: usize = 10;
 
@@ -22,12 +24,19 @@ enum Purpose {
     FailureCipher,
     FailureMac,
     ReplayTag,
+    VoucherId,
 }
 
 impl HopSecret {
     /// Identifies the onion layer, for replay detection.
     pub fn compute_replay_tag(&self) -> [u8; 16] {
         self.derive_bytes(Purpose::ReplayTag, &[])
+    }
+
+    /// Names the voucher for the prepayment of this onion layer.
+    pub fn derive_voucher_id(&self) -> VoucherId {
+        let [low, middle, high] = self.derive_bytes(Purpose::VoucherId, &[]);
+        VoucherId(u32::from_le_bytes([low, middle, high, 0]).max(1))
     }
 
     /// Keyed BLAKE3 with `N` bytes of output, which serves as both MAC and key stream.

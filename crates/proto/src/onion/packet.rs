@@ -10,6 +10,7 @@ use crate::{
     AttemptSecret, LockHash, Msat, OnionKey, PaymentHash, PaymentSecret, Scid, Tick,
     crypto::{Keyring, SharedSecret},
     lock::{PaymentId, Reservation},
+    prepayment::VoucherId,
 };
 
 const KEY_BYTES: usize = 32;
@@ -17,6 +18,8 @@ const MAC_BYTES: usize = 16;
 const HEADER_BYTES: usize = KEY_BYTES + MAC_BYTES;
 const PAYLOAD_BYTES: usize = 33;
 const SHORT_AMOUNT_BYTES: usize = 7;
+const SHORT_TICK_BYTES: usize = 5;
+const VOUCHER_ID_BYTES: usize = 3;
 /// A forwarder's payload and the next hop's header, or the receiver's payload.
 const LAYER_BYTES: usize = PAYLOAD_BYTES + HEADER_BYTES;
 const BODY_BYTES: usize = LAYER_BYTES * MAX_HOP_COUNT;
@@ -32,7 +35,12 @@ pub enum HopPayload {
     Forward {
         scid: Scid,
         amount: Msat,
+        /// Saturates at 40 bits.
+        #[borsh(serialize_with = "write_short_tick", deserialize_with = "read_short_tick")]
         expiry: Tick,
+        /// The prepayment of an earlier attempt that this one deducts.
+        #[borsh(serialize_with = "write_voucher_id", deserialize_with = "read_voucher_id")]
+        voucher_id: VoucherId,
         /// At most `MAX_AMOUNT`.
         #[borsh(serialize_with = "write_short_amount", deserialize_with = "read_short_amount")]
         upfront_fee: Msat,
@@ -85,9 +93,29 @@ fn write_short_amount(amount: &Msat, writer: &mut impl io::Write) -> io::Result<
 }
 
 fn read_short_amount(reader: &mut impl io::Read) -> io::Result<Msat> {
+    read_short_integer(reader, SHORT_AMOUNT_BYTES).map(Msat)
+}
+
+fn write_short_tick(tick: &Tick, writer: &mut impl io::Write) -> io::Result<()> {
+    writer.write_all(&tick.0.min((1 << (8 * SHORT_TICK_BYTES)) - 1).to_le_bytes()[..SHORT_TICK_BYTES])
+}
+
+fn read_short_tick(reader: &mut impl io::Read) -> io::Result<Tick> {
+    read_short_integer(reader, SHORT_TICK_BYTES).map(Tick)
+}
+
+fn write_voucher_id(id: &VoucherId, writer: &mut impl io::Write) -> io::Result<()> {
+    writer.write_all(&id.0.to_le_bytes()[..VOUCHER_ID_BYTES])
+}
+
+fn read_voucher_id(reader: &mut impl io::Read) -> io::Result<VoucherId> {
+    read_short_integer(reader, VOUCHER_ID_BYTES).map(|id| VoucherId(id as u32))
+}
+
+fn read_short_integer(reader: &mut impl io::Read, byte_count: usize) -> io::Result<u64> {
     let mut bytes = [0; 8];
-    reader.read_exact(&mut bytes[..SHORT_AMOUNT_BYTES])?;
-    Ok(Msat(u64::from_le_bytes(bytes)))
+    reader.read_exact(&mut bytes[..byte_count])?;
+    Ok(u64::from_le_bytes(bytes))
 }
 
 /// An ephemeral key, a MAC of the body, and the encrypted body.

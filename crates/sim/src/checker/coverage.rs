@@ -61,6 +61,7 @@ impl World {
         for (situation, count) in [
             (Situation::Quote, self.refusals.iter().filter(|(_, error)| error.to_quote().is_some()).count()),
             (Situation::PrepaidForward, checker.count_prepaid_forwards(self)),
+            (Situation::RedeemedVoucher, checker.count_redeemed_vouchers(self)),
             (Situation::ParallelForward, parallel_forwards.count()),
             (Situation::MissedDeadline, missed_attempts.count()),
             (

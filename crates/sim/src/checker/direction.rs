@@ -12,7 +12,11 @@ use sablewire_proto::{
 };
 use sablewire_scenario::{Channel, NodeIndex};
 
-use super::{CheckResult, claim_deadlines::decode_deadline};
+use super::{
+    CheckResult,
+    claim_deadlines::decode_deadline,
+    prepayments::{VoucherTerms, peel_voucher_terms},
+};
 use crate::World;
 
 /// An onion's MAC, which is unique to one hop of one attempt.
@@ -71,6 +75,7 @@ pub struct HtlcRecord {
     /// `None` at the last hop.
     pub next_onion_id: Option<OnionId>,
     pub next_scid: Option<Scid>,
+    pub vouchers: Option<VoucherTerms>,
     /// The onion of the last transmission before the payee stored the add.
     pub sent_onion_id: OnionId,
     pub added_at_ms: u64,
@@ -356,6 +361,7 @@ impl Direction {
                 onion_id: get_onion_id(&routing.onion),
                 next_onion_id: peel_next_onion_id(world, self.payee, &add.htlc, &routing.onion),
                 next_scid: peel_next_scid(world, self.payee, &add.htlc, &routing.onion),
+                vouchers: peel_voucher_terms(world, self.payee, add, &routing.onion),
                 sent_onion_id: get_onion_id(&routing.onion),
                 added_at_ms: world.now_ms(),
                 add_sequence: header.sequence,

@@ -1,6 +1,16 @@
-//! A prepayment moves a part of a success fee forward in time, and lowers the fee by at most a twentieth.
+//! A prepayment moves a part of a success fee forward in time, and lowers the fee by at most a twentieth. That of a failed
+//! attempt can count for one later forward of the same node instead.
 
-use sablewire_proto::{Msat, graph::ChannelPolicy};
+use std::collections::BTreeSet;
+
+use sablewire_proto::{
+    Msat,
+    graph::ChannelPolicy,
+    onion::{HopPayload, OnionPacket},
+    prepayment::VoucherId,
+    wire::Add,
+};
+use sablewire_scenario::NodeIndex;
 
 use super::{
     CheckResult, Checker,
@@ -8,6 +18,22 @@ use super::{
     outcome::get_switch,
 };
 use crate::World;
+
+/// What the onion of a forward says about vouchers.
+#[derive(Clone, Copy, Debug)]
+pub struct VoucherTerms {
+    issued_id: VoucherId,
+    redeemed_id: VoucherId,
+    /// The upfront fee that is not meant for later hops.
+    own_fee: Msat,
+}
+
+pub fn peel_voucher_terms(world: &World, payee: NodeIndex, add: &Add, packet: &OnionPacket) -> Option<VoucherTerms> {
+    let peeled = packet.peel(&world.get_keyring(payee), &add.htlc.lock.hash)?;
+    let HopPayload::Forward { voucher_id, upfront_fee, .. } = peeled.payload else { return None };
+    let (issued_id, own_fee) = (peeled.secret.derive_voucher_id(), add.upfront_fee.saturating_sub(upfront_fee));
+    Some(VoucherTerms { issued_id, redeemed_id: voucher_id, own_fee })
+}
 
 /// A paid HTLC whose only successor is paid.
 struct PaidForward<'a> {
@@ -42,10 +68,29 @@ impl Checker {
         })
     }
 
+    /// Returns what `node` has kept of the released HTLC whose voucher is `id`.
+    fn find_voucher_amount(&self, node: NodeIndex, id: VoucherId) -> Option<Msat> {
+        let records = self.list_htlcs().filter(|(direction, record)| direction.payee == node && record.is_released);
+        records.filter_map(|(_, record)| record.vouchers).find(|terms| terms.issued_id == id).map(|terms| terms.own_fee)
+    }
+
+    pub(super) fn count_redeemed_vouchers(&self, world: &World) -> usize {
+        let is_redeemed = |terms: VoucherTerms| terms.redeemed_id != VoucherId::default();
+        if !world.is_drained() {
+            return 0;
+        }
+        self.list_paid_forwards(world).filter(|forward| forward.record.vouchers.is_some_and(is_redeemed)).count()
+    }
+
     pub(super) fn check_prepayments(&self, world: &World) -> CheckResult {
+        let mut redeemed_ids = BTreeSet::new();
         for PaidForward { direction, record, advertised_fee, success_fee, upfront_fee } in
             self.list_paid_forwards(world)
         {
+            let id = record.vouchers.map(|terms| terms.redeemed_id).unwrap_or_default();
+            let is_first = id != VoucherId::default() && redeemed_ids.insert((direction.payee, id));
+            let voucher_amount = is_first.then(|| self.find_voucher_amount(direction.payee, id)).flatten();
+            let upfront_fee = upfront_fee + voucher_amount.unwrap_or_default();
             ensure!(
                 20 * (success_fee + upfront_fee).0 >= 19 * advertised_fee.0,
                 "prepayment",

@@ -79,8 +79,9 @@ fn build_route(rng: &mut ChaCha8Rng, hop_count: usize) -> Route {
             HopPayload::Forward {
                 scid: Scid(rng.random()),
                 amount,
-                expiry,
+                expiry: Tick(expiry.0 >> 24),
                 upfront_fee: Msat(rng.random_range(0..=sablewire_proto::MAX_AMOUNT.0)),
+                voucher_id: sablewire_proto::prepayment::VoucherId(rng.random_range(0..1 << 24)),
                 flags: rng.random(),
             }
         }

@@ -259,13 +259,134 @@ fn payment_takes_a_short_deadline_when_long_htlcs_hold_half_of_the_slots() {
 }
 
 #[test]
-fn swap_prepays_its_reservation_and_its_plain_lock() {
+fn swap_deducts_the_prepayment_of_its_reservation_from_its_plain_lock() {
     let mut world = start_congested_network(false, |_| {});
     let invoice = create_swap_invoice(&mut world, R, HoldAction::Wait);
     stage_plain_lock(&mut world, &PATH, &invoice, None);
     world.run_for(100);
     settle_swap_invoice(&mut world, R);
     wait_for_status(&mut world, SENDER, invoice.payment_hash, PaymentStatus::Settled);
-    assert_eq!(get_totals(&world, SENDER).upfront_fee_paid_msat.0 / PREPAYMENT.0, 2);
+    assert_eq!(get_totals(&world, SENDER).upfront_fee_paid_msat.0 / PREPAYMENT.0, 1);
     assert_promises(&mut world);
+}
+
+/// Makes the first `refusal_count` HTLCs that `refuser` receives with at least `min_upfront_fee` fail as `node_overloaded`.
+fn refuse_attempts(world: &mut World, refuser: NodeIndex, min_upfront_fee: Msat, mut refusal_count: usize) {
+    let (keyring, mut packets) = (world.get_keyring(refuser), std::collections::HashMap::new());
+    world.set_interceptor(move |_, envelope| {
+        match &mut envelope.payload {
+            Payload::Peer(PeerMessage::Update(update)) if envelope.target == refuser => {
+                for (add, routing) in update.delta.adds.iter().zip(&mut update.routing) {
+                    if refusal_count > 0 && (add.upfront_fee >= min_upfront_fee || !packets.is_empty()) {
+                        let secret = routing.onion.peel(&keyring, &add.htlc.lock.hash).unwrap().secret;
+                        packets.insert(add.htlc.id, FailurePacket::new(&secret, FailureCode::NodeOverloaded));
+                        (routing.headroom, refusal_count) = ([0; 4], refusal_count - 1);
+                    }
+                }
+            }
+            Payload::Peer(PeerMessage::Release { failures, .. }) if envelope.source == refuser => {
+                for (id, packet) in failures {
+                    *packet = packets.get(id).unwrap_or(packet).clone();
+                }
+            }
+            _ => {}
+        }
+        true
+    });
+}
+
+fn sum_earnings(world: &World, node: NodeIndex) -> Msat {
+    get_totals(world, node).success_fee_earned_msat + get_totals(world, node).upfront_fee_earned_msat
+}
+
+#[test]
+fn only_forwarder_earns_less_than_its_fee_by_refusing_prepaid_attempts() {
+    for refusal_count in 0..3 {
+        let mut world = start_congested_network(false, |_| {});
+        refuse_attempts(&mut world, Q, PREPAYMENT, refusal_count);
+        let view = complete_payment(&mut world, PaymentOptions::default(), HoldAction::Settle, 0);
+        assert_eq!(summarize_result(&view), (PaymentStatus::Settled, 2 + refusal_count as u32, None));
+        world.run_for(1000);
+        assert!(sum_earnings(&world, Q) <= SUCCESS_FEE, "refusal_count {refusal_count}: {}", sum_earnings(&world, Q));
+        assert_promises(&mut world);
+    }
+}
+
+#[test]
+fn voucher_survives_a_restart_of_its_forwarder() {
+    let mut world = start_congested_network(false, |_| {});
+    refuse_attempts(&mut world, Q, PREPAYMENT, 1);
+    let invoice = create_invoice(&mut world, R, build_request(HoldAction::Settle, 0));
+    pay_with_retries(&mut world, SENDER, &invoice).unwrap();
+    world.run_for(50);
+    assert_eq!((world.refusals.len(), get_totals(&world, Q).success_fee_earned_msat), (2, Msat::ZERO));
+    world.inject_fault(Q, FaultAction::Kill, 0);
+    wait_for_status(&mut world, SENDER, invoice.payment_hash, PaymentStatus::Settled);
+    assert_eq!(get_totals(&world, SENDER).upfront_fee_paid_msat.0 / PREPAYMENT.0, 1);
+    assert_promises(&mut world);
+}
+
+#[test]
+fn two_congested_channels_in_series_are_each_prepaid_once() {
+    let mut world = start_congested_network(false, |_| {});
+    for _ in 0..GENERAL_SLOT_COUNT {
+        let invoice = create_invoice(&mut world, LAST, build_request(HoldAction::Wait, 0));
+        pay_invoice(&mut world, &[R, LAST], &invoice, Some(Tick(2000)));
+    }
+    world.run_for(100);
+    let invoice = create_invoice(&mut world, LAST, build_request(HoldAction::Settle, 0));
+    pay_invoice(&mut world, &[SENDER, UPSTREAM, Q, R, LAST], &invoice, None);
+    wait_for_status(&mut world, SENDER, invoice.payment_hash, PaymentStatus::Settled);
+    let view = world.find_switch(SENDER).unwrap().find_payment_by_hash(&invoice.payment_hash).unwrap();
+    assert_eq!((view.attempt_count, view.upfront_fee_msat.0 / PREPAYMENT.0), (3, 2));
+    assert!(view.success_fee_msat + view.upfront_fee_msat < Msat(3 * (SUCCESS_FEE + UPFRONT_FEE).0));
+    assert_promises(&mut world);
+}
+
+#[test]
+fn forwarder_issues_a_voucher_only_for_a_prompt_failure_and_redeems_it_once() {
+    use sablewire_proto::{
+        crypto::Keyring,
+        onion::{HopPayload, OnionPacket},
+    };
+
+    for (hold_ms, expected_count) in [(0, 1), (1200, 0)] {
+        let mut world = start_congested_network(false, |_| {});
+        let (keyring, secret) = (world.get_keyring(Q), std::rc::Rc::new(std::cell::Cell::new(None)));
+        let (last_secret, receiver_keyring) = (secret.clone(), world.get_keyring(R));
+        world.set_interceptor(move |_, envelope| {
+            if let (Q, Payload::Peer(PeerMessage::Update(update))) = (envelope.target, &envelope.payload)
+                && let Some((add, routing)) = update.delta.adds.iter().zip(&update.routing).next()
+            {
+                last_secret.set(routing.onion.peel(&keyring, &add.htlc.lock.hash).map(|onion| onion.secret));
+            }
+            true
+        });
+        let options = build_options(&world, &PATH, None);
+        assert_eq!(complete_payment(&mut world, options, HoldAction::Fail, hold_ms).attempt_count, 2);
+
+        // The jammer, which has no quote, names that voucher in each of its onions.
+        let (keyring, id) = (world.get_keyring(Q), secret.get().unwrap().derive_voucher_id());
+        world.set_interceptor(move |_, envelope| {
+            if let (Q, Payload::Peer(PeerMessage::Update(update))) = (envelope.target, &mut envelope.payload) {
+                for (add, routing) in update.delta.adds.iter().zip(&mut update.routing) {
+                    let hash = add.htlc.lock.hash;
+                    let mut onion = routing.onion.peel(&keyring, &hash).unwrap();
+                    let last_payload = onion.next_packet.peel(&receiver_keyring, &hash).unwrap().payload;
+                    let HopPayload::Forward { voucher_id, .. } = &mut onion.payload else { panic!("Q forwards") };
+                    *voucher_id = id;
+                    let hops = [(keyring.onion_key(), onion.payload), (receiver_keyring.onion_key(), last_payload)];
+                    routing.onion = OnionPacket::build(&keyring, &hash.0, &hash, &hops).unwrap().0;
+                }
+            }
+            true
+        });
+        world.refusals.clear();
+        for _ in 0..3 {
+            let invoice = create_invoice(&mut world, R, build_request(HoldAction::Wait, 0));
+            pay_invoice(&mut world, &[JAMMER, Q, R], &invoice, None);
+            world.run_for(100);
+        }
+        assert_eq!(3 - world.refusals.len(), expected_count, "hold_ms {hold_ms}: {:?}", world.refusals);
+    }
 }

@@ -45,8 +45,17 @@ impl Peers {
         let expiry = switch.get_info().tick.saturating_add(self.rng.random_range(0..60));
         let scid = Scid(self.rng.random_range(1..=2));
         let keyring = &self.keyrings[B as usize];
-        let hop =
-            (keyring.onion_key(), HopPayload::Forward { scid, amount: AMOUNT, expiry, upfront_fee: Msat(5), flags: 0 });
+        let hop = (
+            keyring.onion_key(),
+            HopPayload::Forward {
+                scid,
+                amount: AMOUNT,
+                expiry,
+                upfront_fee: Msat(5),
+                voucher_id: Default::default(),
+                flags: 0,
+            },
+        );
         let onion = OnionPacket::build(keyring, &self.rng.random(), &hash, &[hop]).unwrap().0;
         let lock = HashLock { hash, expiry: expiry.saturating_add(40) };
         let add = Add { htlc: Htlc { id, amount: AMOUNT + Msat(1100), lock }, upfront_fee: Msat(16) };

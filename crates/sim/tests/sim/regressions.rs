@@ -360,8 +360,14 @@ fn forward_with_an_expiry_near_the_maximum_fails_promptly() {
                     && let ([add], [routing]) = (&mut update.delta.adds[..], &mut update.routing[..])
                 {
                     let (sender, lock) = (world.get_keyring(A), &mut add.htlc.lock);
-                    let payload =
-                        HopPayload::Forward { scid: BC, amount: AMOUNT, expiry, upfront_fee: Msat::ZERO, flags: 0 };
+                    let payload = HopPayload::Forward {
+                        scid: BC,
+                        amount: AMOUNT,
+                        expiry,
+                        upfront_fee: Msat::ZERO,
+                        voucher_id: Default::default(),
+                        flags: 0,
+                    };
                     let hops = [(world.get_keyring(B).onion_key(), payload)];
                     routing.onion = OnionPacket::build(&sender, &[1; 32], &lock.hash, &hops).unwrap().0;
                     if is_incoming_distant {

@@ -2,7 +2,7 @@
 
 use sablewire_admission::AdmissionConfig;
 use sablewire_api::{HoldAction, InvoiceRequest, PaymentOptions, PaymentStatus};
-use sablewire_proto::{Msat, Scid, Tick, wire::PeerMessage};
+use sablewire_proto::{Msat, Scid, Tick, ledger::LedgerRequest, wire::PeerMessage};
 use sablewire_scenario::{FaultAction, NodeIndex};
 use sablewire_sim::{Payload, World, WorldConfig};
 
@@ -12,8 +12,16 @@ const CUSTOMER_PATH: [NodeIndex; 4] = [A, B, C, D];
 const SINK: NodeIndex = E;
 const FIRST_SENDER: NodeIndex = SINK + 1;
 
-/// Attaches `sender_count` senders to B. No node registers, because there is no base fee and the timeout is long.
+/// No node registers, because the timeout is long. Without prepayments, only the limits and the ranks protect the customer.
 fn start_hub_network(sender_count: NodeIndex) -> World {
+    start_configured_network(sender_count, |config| {
+        config.switch.registration_timeout_ms = Some(600_000);
+        config.switch.admission.requires_prepayments = false;
+    })
+}
+
+/// Attaches `sender_count` senders to B. No channel has a base fee.
+fn start_configured_network(sender_count: NodeIndex, configure: impl FnOnce(&mut WorldConfig)) -> World {
     let mut channel_ends = vec![[A, B], [B, C], [C, D], [C, SINK]];
     channel_ends.extend((0..sender_count).map(|index| [FIRST_SENDER + index, B]));
     let mut scenario = build_scenario(&channel_ends);
@@ -21,7 +29,7 @@ fn start_hub_network(sender_count: NodeIndex) -> World {
         policy.base_fee_msat = Msat::ZERO;
     }
     let mut config = WorldConfig::new(1000, AdmissionConfig::default());
-    config.switch.registration_timeout_ms = Some(600_000);
+    configure(&mut config);
     let mut world = World::new(&scenario, config).unwrap();
     (0..30).for_each(|_| assert_route_is_usable(&mut world, &CUSTOMER_PATH));
     world
@@ -123,4 +131,74 @@ fn new_customer_passes_a_hub_whose_endorsed_senders_withhold_their_settles() {
     assert_route_is_usable(&mut world, &CUSTOMER_PATH);
     let payment_hash = send_payment(&mut world, &[customer, B, C, D], HoldAction::Settle, 0);
     assert_eq!(get_status(&world, customer, payment_hash), PaymentStatus::Settled, "K147: the customer is refused");
+}
+
+/// The senders ignore their fulfills, and the sink never registers.
+fn withhold_settles_and_claims(world: &mut World) {
+    world.run_for(1000);
+    world.set_interceptor(|_, envelope| match envelope.payload {
+        Payload::Peer(PeerMessage::Fulfill { .. }) => envelope.target < FIRST_SENDER,
+        Payload::Request(LedgerRequest::Submit(_)) => envelope.source != SINK,
+        _ => true,
+    });
+}
+
+fn send_jams(world: &mut World, sender: NodeIndex, jam_count: usize, amount_msat: Msat) {
+    for _ in 0..jam_count {
+        let invoice = create_invoice(world, SINK, InvoiceRequest { amount_msat, ..InvoiceRequest::default() });
+        pay_invoice(world, &[sender, B, C, SINK], &invoice, None);
+        world.run_for(2);
+    }
+}
+
+fn pay_as_newcomer(world: &mut World, newcomer: NodeIndex) -> PaymentStatus {
+    let invoice = create_invoice(world, D, build_request(HoldAction::Settle, 0));
+    pay_invoice(world, &[newcomer, B, C, D], &invoice, None);
+    world.run_for(1000);
+    get_status(world, newcomer, invoice.payment_hash)
+}
+
+#[test]
+fn withheld_settles_without_a_fee_prepay_for_the_last_slots_and_are_registered() {
+    for has_standing in [false, true] {
+        let mut world = start_configured_network(2, |_| {});
+        pay_sink(&mut world, FIRST_SENDER, 50 * usize::from(has_standing), Msat(1), false);
+        withhold_settles_and_claims(&mut world);
+        send_jams(&mut world, FIRST_SENDER, 300, Msat(1));
+        let paid_fees = get_totals(&world, FIRST_SENDER).upfront_fee_paid_msat;
+        send_jams(&mut world, FIRST_SENDER + 1, 300, Msat(1));
+        assert!(paid_fees < Msat(2000), "paid_fees {paid_fees}");
+        let excess_count = count_htlcs(&world, B, BC) as u64 - 411;
+        assert!(get_totals(&world, FIRST_SENDER + 1).upfront_fee_paid_msat.0 >= 600 * excess_count);
+        world.run_for(12_000);
+        assert_eq!(count_htlcs(&world, B, BC), 411, "has_standing {has_standing}");
+        assert_eq!(pay_as_newcomer(&mut world, A), PaymentStatus::Settled);
+    }
+}
+
+#[test]
+fn withheld_settles_without_a_fee_lock_at_most_a_quarter_of_the_in_flight_cap() {
+    let mut world = start_configured_network(1, |_| {});
+    let mut policy = world.find_switch(B).unwrap().find_channel(BC).unwrap().policy;
+    (policy.max_in_flight_msat, policy.max_htlc_msat) = (Msat(40_000_000), Msat(40_000_000));
+    world.execute_command(B, |switch| switch.set_channel_policy(BC, policy).unwrap());
+    withhold_settles_and_claims(&mut world);
+    send_jams(&mut world, FIRST_SENDER, 100, Msat(500_000));
+    world.run_for(45_000);
+    assert_eq!(count_htlcs(&world, B, BC), 20);
+}
+
+#[test]
+fn forwarder_registers_after_eight_seconds_only_on_a_crowded_channel() {
+    for (jam_count, expected_count) in [(200, 200), (300, 0)] {
+        let mut world = start_configured_network(1, |_| {});
+        let policy = world.find_switch(B).unwrap().find_channel(BC).unwrap().policy;
+        let policy = sablewire_proto::graph::ChannelPolicy { base_fee_msat: Msat(1000), ..policy };
+        world.execute_command(B, |switch| switch.set_channel_policy(BC, policy).unwrap());
+        world.run_for(10_000);
+        withhold_settles_and_claims(&mut world);
+        pay_sink(&mut world, FIRST_SENDER, jam_count, Msat(1), false);
+        world.run_for(11_000);
+        assert_eq!(count_htlcs(&world, B, BC), expected_count, "jam_count {jam_count}");
+    }
 }

@@ -3,9 +3,10 @@
 use sablewire_admission::Grant;
 use sablewire_api::ForwardError;
 use sablewire_proto::{
-    CircuitTag, MAX_EXPIRY_TICKS, Scid, Tick,
+    CircuitTag, MAX_EXPIRY_TICKS, Msat, Scid, Tick,
     lock::LockKind,
     onion::{FailurePacket, HopPayload, PeeledOnion},
+    prepayment::VoucherId,
     proof::HashLock,
     wire::{Add, AddRouting},
 };
@@ -15,7 +16,7 @@ use crate::{
     accounting::Counter,
     channel::Link,
     forwarding::{HtlcKey, HtlcRef, IncomingHtlc, OWN_PAYMENT, Offer, OutgoingHtlc, Source, Successor},
-    policy::{AdmissionEvent, AdmissionInput, check_expiry},
+    policy::{AdmissionEvent, AdmissionInput, Voucher, check_expiry},
     resolution::compute_first_action_tick,
     runtime::{Deadline, Output, ReservationEvent, Task},
 };
@@ -60,9 +61,13 @@ impl Switch {
         {
             return self.refuse_forward(key, None, error);
         }
-        let HopPayload::Forward { scid, amount, expiry, upfront_fee, flags } = onion.payload else {
+        let HopPayload::Forward { scid, amount, expiry, voucher_id, upfront_fee, flags } = onion.payload else {
             return self.receive_htlc(key, htlc, onion.payload);
         };
+        if voucher_id != VoucherId::default() {
+            let voucher = Voucher { id: voucher_id, amount: Msat::ZERO, issued_at: self.context.now() };
+            self.state.circuits.update_incoming(key, |incoming| incoming.voucher = Some(Box::new(voucher)));
+        }
         let routing = AddRouting { onion: onion.next_packet, ..routing };
         let offer = Offer { scid, amount, lock: HashLock { expiry, ..htlc.lock }, upfront_fee, routing };
         if is_new && self.may_have_forwarded_before_rollback(key, &offer) {
@@ -74,6 +79,7 @@ impl Switch {
         if !is_new || self.defer_takeover_forward(key, &offer) {
             self.orphan_incoming(key, (!is_stale).then_some(offer))
         } else if has_slow_peer {
+            self.issue_voucher(key, scid, (amount, expiry), upfront_fee);
             self.refuse_forward(key, Some(scid), ForwardError::PeerSlow)
         } else {
             self.forward_htlc(key, offer)
@@ -81,8 +87,9 @@ impl Switch {
     }
 
     pub(crate) fn forward_htlc(&mut self, key: HtlcKey, offer: Offer) {
-        let outgoing_scid = offer.scid;
+        let Offer { scid: outgoing_scid, amount, lock, upfront_fee, .. } = offer;
         if let Err(error) = self.try_forward(key, offer) {
+            self.issue_voucher(key, outgoing_scid, (amount, lock.expiry), upfront_fee);
             self.refuse_forward(key, Some(outgoing_scid), error);
         }
     }
@@ -104,8 +111,8 @@ impl Switch {
         if link.needs_proof_before_add(offer.amount.saturating_add(offer.upfront_fee)) {
             self.sign_updates(scid);
         }
-        let Self { context, state, .. } = self;
-        let input = AdmissionInput { context, links: &state.links, circuits: &state.circuits };
+        let (claim_cost, Self { context, state, .. }) = (self.ledger.compute_claim_cost(), self);
+        let input = AdmissionInput { context, links: &state.links, circuits: &state.circuits, claim_cost };
         state.admission_control.admit_offer(input, incoming_key, offer)
     }
 
@@ -148,7 +155,11 @@ impl Switch {
     }
 
     fn try_forward(&mut self, key: HtlcKey, mut offer: Offer) -> Result<(), ForwardError> {
-        let incoming = self.state.circuits.get_incoming(key).expect("the HTLC is pending");
+        let (mut incoming, mut voucher) = (self.state.circuits.get_incoming(key).expect("the HTLC is pending"), None);
+        if incoming.voucher.is_some() {
+            voucher = self.attach_voucher(key);
+            incoming = self.state.circuits.get_incoming(key).expect("the HTLC is pending");
+        }
         let replay_key =
             self.state.admission_control.check_forward(self.build_admission_input(), key.scid, incoming, &offer)?;
         let (passed_fee, lock_kind) = (offer.upfront_fee, offer.lock.hash.kind());
@@ -162,6 +173,11 @@ impl Switch {
             self.context.outbox.push_notification(Output::Reservation(notice));
         }
         self.state.admission_control.log_event(AdmissionEvent::OnionForwarded(replay_key));
+        if let Some(voucher) = voucher {
+            self.state
+                .admission_control
+                .log_event(AdmissionEvent::VoucherSet(Voucher { amount: Msat::ZERO, ..voucher }));
+        }
         self.state.circuits.update_incoming(key, |incoming| {
             incoming.successor = Successor::Forward(outgoing_key);
             incoming.unbooked_fee = incoming.unbooked_fee.map(|fee| fee - passed_fee);

@@ -270,7 +270,9 @@ impl Switch {
         }
         match (successor, incoming.secret) {
             (Some(OutgoingState::Failed(Some(packet))), Some(secret)) => {
-                self.fail_incoming(key, packet.clone().add_layer(&secret))
+                let packet = packet.clone().add_layer(&secret);
+                self.issue_failure_voucher(key);
+                self.fail_incoming(key, packet)
             }
             _ => self.fail_incoming_with_code(key, code),
         }

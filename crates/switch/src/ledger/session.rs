@@ -81,6 +81,11 @@ impl LedgerSession {
         self.terms.map_or(Msat::ZERO, |terms| terms.transaction_fee_msat)
     }
 
+    /// Returns the fees with which any two overdue forwards pay for their registration.
+    pub fn compute_claim_cost(&self) -> Msat {
+        self.registration_fee().saturating_add(Msat(self.transaction_fee().0.div_ceil(2)))
+    }
+
     pub fn registration_fee(&self) -> Msat {
         self.registration_fee
     }

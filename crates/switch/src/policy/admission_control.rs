@@ -9,8 +9,9 @@ use sablewire_admission::{
 };
 use sablewire_api::{ForwardError, NEW_PEER_LIMIT_PREFIX, PeerLimits};
 use sablewire_proto::{
-    MAX_EXPIRY_TICKS, MAX_PROOF_HTLC_COUNT, MAX_SLOT_COUNT, Msat, NodeId, Scid, Tick, graph::ChannelPolicy,
-    prepayment::compute_short_hold_ms,
+    MAX_EXPIRY_TICKS, MAX_PROOF_HTLC_COUNT, MAX_SLOT_COUNT, Msat, NodeId, Scid, Tick,
+    graph::ChannelPolicy,
+    prepayment::{VoucherId, compute_short_hold_ms},
 };
 
 use crate::{
@@ -20,6 +21,7 @@ use crate::{
         HoldCache, Load, ReplayFilter, ReplayTag,
         prepayments::{measure_prepayment, require_prepayment},
         shedding::{LoadShedder, lacks_credit},
+        vouchers::{Voucher, VoucherTable},
     },
     resolution::is_deadline_out_of_range,
     runtime::{Context, clear_buffer},
@@ -45,6 +47,7 @@ pub(crate) enum AdmissionEvent {
     SettlementObserved(Grant, Settlement) = 2,
     PeerLimitsSet(NodeId, PeerLimits) = 3,
     PaymentReceived(Receipt) = 4,
+    VoucherSet(Voucher) = 5,
 }
 
 /// The state of other components that a decision reads.
@@ -53,12 +56,15 @@ pub(crate) struct AdmissionInput<'a> {
     pub context: &'a Context,
     pub links: &'a LinkTable,
     pub circuits: &'a CircuitMap,
+    /// See `LedgerSession::compute_claim_cost`.
+    pub claim_cost: Msat,
 }
 
 pub(crate) struct AdmissionControl {
     admission: Admission,
     peer_limits: BTreeMap<NodeId, PeerLimits>,
     pub forwarded_onions: ReplayFilter,
+    vouchers: VoucherTable,
     holds: HoldCache,
     shedder: LoadShedder,
     is_draining: bool,
@@ -71,6 +77,7 @@ impl AdmissionControl {
             admission: Admission::new(config, Reputation::default()),
             peer_limits: BTreeMap::new(),
             forwarded_onions: ReplayFilter::default(),
+            vouchers: VoucherTable::default(),
             holds: HoldCache::default(),
             shedder: LoadShedder::default(),
             is_draining: false,
@@ -84,6 +91,10 @@ impl AdmissionControl {
 
     pub fn peer_limits(&self) -> &BTreeMap<NodeId, PeerLimits> {
         &self.peer_limits
+    }
+
+    pub fn find_voucher(&self, id: VoucherId) -> Option<Voucher> {
+        self.vouchers.find_voucher(id)
     }
 
     pub fn set_load(&mut self, load: Load) {
@@ -204,7 +215,7 @@ impl AdmissionControl {
             return Err(ForwardError::Overloaded);
         }
         if let Some(key) = incoming_key {
-            require_prepayment(&self.admission, input, key, offer, &request, &mut grant)?;
+            require_prepayment(&self.admission, input, key, (link, &counters), offer, &request, &mut grant)?;
         }
         self.admission.occupy(&grant);
         Ok(grant)
@@ -225,7 +236,8 @@ impl AdmissionControl {
 
     /// Returns events that recreate the state, apart from the scores and the replay tags.
     pub fn list_snapshot_events(&self) -> impl Iterator<Item = AdmissionEvent> {
-        self.peer_limits.iter().map(|(peer, limits)| AdmissionEvent::PeerLimitsSet(*peer, *limits))
+        let limits = self.peer_limits.iter().map(|(peer, limits)| AdmissionEvent::PeerLimitsSet(*peer, *limits));
+        limits.chain(self.vouchers.list_vouchers().map(AdmissionEvent::VoucherSet))
     }
 
     pub fn has_changes(&self) -> bool {
@@ -247,6 +259,7 @@ impl AdmissionControl {
                 self.admission.record_settlement(grant, settlement)
             }
             AdmissionEvent::PaymentReceived(receipt) => self.admission.record_receipt(receipt),
+            AdmissionEvent::VoucherSet(voucher) => self.vouchers.set_voucher(*voucher),
             AdmissionEvent::PeerLimitsSet(peer, limits) if *limits == PeerLimits::default() => {
                 _ = self.peer_limits.remove(peer)
             }

@@ -8,6 +8,7 @@ mod prepayments;
 mod refusals;
 mod replay;
 mod shedding;
+mod vouchers;
 
 pub(crate) use admission_control::{
     AdmissionControl, AdmissionEvent, AdmissionInput, ReplayKey, check_capacity, check_expiry, is_expiry_undecided,
@@ -15,3 +16,4 @@ pub(crate) use admission_control::{
 pub(crate) use holds::{HoldCache, detect_slow_jam};
 pub(crate) use replay::{ReplayFilter, ReplayTag};
 pub use shedding::Load;
+pub(crate) use vouchers::Voucher;

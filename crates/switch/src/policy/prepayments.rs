@@ -1,11 +1,12 @@
 //! Measures what a forward has prepaid, and turns a missing prepayment into a quote.
 
-use sablewire_admission::{Admission, Bucket, Grant, PrepaymentRefusal, PrepaymentTerms, Request};
+use sablewire_admission::{Admission, Bucket, Grant, PrepaymentRefusal, PrepaymentTerms, Request, Usage, WithheldLoad};
 use sablewire_api::ForwardError;
-use sablewire_proto::{Msat, graph::ChannelPolicy, prepayment::MAX_SLOT_AMOUNT};
+use sablewire_proto::{Msat, Tick, graph::ChannelPolicy, prepayment::MAX_SLOT_AMOUNT};
 
 use crate::{
-    forwarding::{HtlcKey, IncomingHtlc, Offer},
+    channel::Link,
+    forwarding::{Counters, HtlcKey, IncomingHtlc, Offer},
     policy::AdmissionInput,
     runtime::Context,
 };
@@ -13,23 +14,26 @@ use crate::{
 /// How far ahead of this node a sender's estimate of the tick may be when it computes the upfront fee.
 const CLOCK_TOLERANCE_TICKS: u64 = 60;
 
-/// Returns the part of the upfront fee of `incoming` beyond what `policy` requires for `offer`.
+/// Returns the least upfront fee that this node keeps of a forward whose outgoing HTLC has `amount` and `expiry`.
+pub(super) fn compute_required_fee(context: &Context, policy: &ChannelPolicy, amount: Msat, expiry: Tick) -> Msat {
+    // After a stall of the ledger, a sender is ahead by that stall until its next heartbeat.
+    let sender_tick = context.tick().saturating_add(context.ticks.estimate_sender_lead(context.now()));
+    let remaining_ticks = expiry.ticks_since(sender_tick.max(context.estimate_latest_tick()));
+    policy.compute_upfront_fee(amount, remaining_ticks.saturating_sub(CLOCK_TOLERANCE_TICKS))
+}
+
+/// Returns the part of the upfront fee of `incoming` beyond what `policy` requires for `offer`, plus its voucher.
 pub(super) fn measure_prepayment(
     context: &Context,
     policy: &ChannelPolicy,
     incoming: &IncomingHtlc,
     offer: &Offer,
 ) -> Result<Msat, ForwardError> {
-    // After a stall of the ledger, a sender is ahead by that stall until its next heartbeat.
-    let sender_tick = context.tick().saturating_add(context.ticks.estimate_sender_lead(context.now()));
-    let remaining_ticks = offer
-        .lock
-        .expiry
-        .ticks_since(sender_tick.max(context.estimate_latest_tick()))
-        .saturating_sub(CLOCK_TOLERANCE_TICKS);
-    let required_msat = offer.upfront_fee.saturating_add(policy.compute_upfront_fee(offer.amount, remaining_ticks));
+    let required_msat =
+        offer.upfront_fee.saturating_add(compute_required_fee(context, policy, offer.amount, offer.lock.expiry));
     let offered_msat = incoming.unbooked_fee.unwrap_or_default();
-    offered_msat.checked_sub(required_msat).ok_or(ForwardError::UpfrontFeeInsufficient { offered_msat, required_msat })
+    let prepayment = offered_msat.checked_sub(required_msat).map(|fee| fee + incoming.get_voucher_amount());
+    prepayment.ok_or(ForwardError::UpfrontFeeInsufficient { offered_msat, required_msat })
 }
 
 /// Refuses the forward of `key` with a quote unless it has prepaid what `grant` requires. A channel without upfront fees takes
@@ -38,14 +42,22 @@ pub(super) fn require_prepayment(
     admission: &Admission,
     input: AdmissionInput,
     key: HtlcKey,
+    (link, counters): (&Link, &Counters),
     offer: &Offer,
     request: &Request,
     grant: &mut Grant,
 ) -> Result<(), ForwardError> {
-    if grant.bucket == Bucket::General {
+    let (context, info) = (input.context, link.info());
+    // A channel can require no more than it accepts of its highest quote.
+    let limit_claim_cost = || input.claim_cost.0.min(info.policy.compute_prepayment(MAX_SLOT_AMOUNT).0 / 4 * 3);
+    if info.policy.base_fee_msat < input.claim_cost {
+        grant.set_claim_cost(limit_claim_cost());
+    }
+    let unclaimable = Usage { htlc_count: counters.unclaimable.htlc_count, amount_msat: counters.unclaimable.amount.0 };
+    let withheld_load = WithheldLoad::detect_load(request, counters.outgoing.htlc_count, unclaimable);
+    if grant.bucket == Bucket::General && withheld_load.is_none() {
         return Ok(());
     }
-    let (context, info) = (input.context, input.links.get(offer.scid).info());
     let incoming = input.circuits.get_incoming(key).expect("the HTLC is pending");
     // The sender may still use an earlier policy, so the one that it comes closest to applies.
     let previous_policies = info.previous_policies.iter().filter(|(_, grace_end)| context.now() < *grace_end);
@@ -55,6 +67,8 @@ pub(super) fn require_prepayment(
             prepaid_msat: measure_prepayment(context, policy, incoming, offer).ok()?.0,
             required_msat: policy.compute_prepayment(offer.amount).0,
             max_slot_prepayment_msat: policy.compute_prepayment(MAX_SLOT_AMOUNT).0,
+            claim_cost_msat: limit_claim_cost(),
+            withheld_load,
         })
     };
     let terms =

@@ -20,7 +20,13 @@ impl Switch {
     }
 
     pub(crate) fn build_admission_input(&self) -> AdmissionInput<'_> {
-        AdmissionInput { context: &self.context, links: &self.state.links, circuits: &self.state.circuits }
+        let Self { context, state, ledger, .. } = self;
+        AdmissionInput {
+            context,
+            links: &state.links,
+            circuits: &state.circuits,
+            claim_cost: ledger.compute_claim_cost(),
+        }
     }
 
     /// Returns the code that tells the sender which channel to avoid after a refusal with `error`.

@@ -1,10 +1,10 @@
 //! Registers the openings of unsettled HTLCs, and those of forwards only when their fees pay for it. See journal/payment-flow.md.
 //!
 //! A forwarder pays its payee only if it is paid, or if the lock is registered, which makes its incoming HTLC owed too.
-//! Its own registration therefore gains it no more than the success fee.
+//! Its own registration therefore gains it no more than the success fee, and the slot.
 
 use sablewire_proto::{
-    Msat, Tick,
+    Msat, Scid, Tick,
     ledger::{Claim, MAX_CLAIM_COUNT},
     lock::Opening,
 };
@@ -15,6 +15,9 @@ use crate::{
     resolution::{compute_claim_delay_ms, measure_ms_until_margin},
     runtime::{Deadline, Task},
 };
+
+/// A forward on a crowded channel is claimed this long after its fulfill, so that a withheld settle is no longer than a short hold.
+const CROWDED_CLAIM_DELAY_MS: u64 = 8000;
 
 impl Switch {
     /// Claims the overdue forwards if they can share a transaction that is due anyway, or together cover their own.
@@ -44,7 +47,8 @@ impl Switch {
         }
     }
 
-    /// Returns the opening of a forward that can still be claimed, and its success fee net of the fee for one claim.
+    /// Returns the opening of a forward that can still be claimed, and its fees net of the fee for one claim. They include
+    /// the upfront fee, because a prepayment can leave no success fee.
     fn evaluate_claim(&self, key: HtlcKey) -> Option<(Opening, Msat)> {
         let incoming =
             self.state.circuits.get_incoming(key).filter(|_| !self.state.recovery.is_channel_stale(key.scid))?;
@@ -53,7 +57,9 @@ impl Switch {
             return None;
         };
         let (_, outgoing) = self.state.circuits.find_successor(key, incoming)?;
-        let margin = incoming.htlc.amount.checked_sub(outgoing.htlc.amount + self.ledger.registration_fee())?;
+        let received_amount =
+            incoming.htlc.amount + incoming.unbooked_fee.unwrap_or_default() + incoming.get_voucher_amount();
+        let margin = received_amount.checked_sub(outgoing.htlc.amount + self.ledger.registration_fee())?;
         (self.context.tick() < incoming.htlc.lock.deadline()).then_some((opening, margin))
     }
 
@@ -82,7 +88,18 @@ impl Switch {
             delay_ms = delay_ms.min(remaining_ms.saturating_sub(self.compute_claim_window_ms(index)));
         }
         let is_frozen = self.state.links.get(key.scid).is_frozen();
-        let is_optional = !is_frozen && self.state.circuits.find_successor(key, incoming).is_some();
+        let successor = self.state.circuits.find_successor(key, incoming).filter(|_| !is_frozen);
+        let is_optional = successor.is_some();
+        // A configured timeout is a minimum.
+        let can_shorten = self.context.config.registration_timeout_ms.is_none();
+        let crowded_time = successor.filter(|_| can_shorten).and_then(|(outgoing_key, outgoing)| {
+            let time = outgoing.fulfilled_at?.add_ms(CROWDED_CLAIM_DELAY_MS);
+            Some(if time > now || self.is_channel_crowded(outgoing_key.scid) {
+                time
+            } else {
+                now.add_ms(CROWDED_CLAIM_DELAY_MS)
+            })
+        });
         let claim_time = now.add_ms(if is_frozen { 0 } else { delay_ms });
         let claim_time = match incoming.registry {
             RegistryProgress::Idle => claim_time,
@@ -92,14 +109,22 @@ impl Switch {
         if let Some((_, progress)) = self.state.circuits.get_progress_mut(htlc) {
             *progress = RegistryProgress::ClaimDue(claim_time);
         }
-        if claim_time > now {
-            self.context.waits.schedule(Task::Htlc(htlc), Deadline::Time(claim_time));
+        let wake_time = crowded_time.map_or(claim_time, |time| time.min(claim_time));
+        if wake_time > now {
+            self.context.waits.schedule(Task::Htlc(htlc), Deadline::Time(wake_time));
         } else if is_optional {
             self.registry.add_overdue_forward(key);
         } else {
             self.claim_htlc(htlc, opening);
         }
-        claim_time > now
+        wake_time > now
+    }
+
+    /// Returns whether pending and unsettled HTLCs hold half of the slots of the channel `scid`.
+    fn is_channel_crowded(&self, scid: Scid) -> bool {
+        let counters = self.state.circuits.get_counters(scid);
+        let htlc_count = counters.outgoing.htlc_count + counters.unsettled.htlc_count;
+        self.state.links.find(scid).is_some_and(|link| 2 * htlc_count > link.slot_limit())
     }
 
     /// Registers `opening` for `htlc`, once: a payee can repeat its fulfill any number of times.

@@ -184,7 +184,14 @@ mod tests {
         let lock = HashLock { hash: LockHash::plain(PaymentHash([1; 32])), expiry: Tick(9) };
         let build_add = |id| Add { htlc: Htlc { id: HtlcId(id), amount, lock }, upfront_fee };
         let build_routing = |&scid: &u64| {
-            let payload = HopPayload::Forward { scid: Scid(scid), amount, expiry: lock.expiry, upfront_fee, flags: 0 };
+            let payload = HopPayload::Forward {
+                scid: Scid(scid),
+                amount,
+                expiry: lock.expiry,
+                upfront_fee,
+                voucher_id: Default::default(),
+                flags: 0,
+            };
             let hops = [(codec.keyring.onion_key(), payload)];
             let (onion, _) = OnionPacket::build(&*codec.keyring, &[scid as u8; 32], &lock.hash, &hops).unwrap();
             AddRouting { is_endorsed: false, headroom: [0; 4], onion }

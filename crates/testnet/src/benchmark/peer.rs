@@ -204,11 +204,25 @@ impl Peer<'_> {
         let hops = [
             (
                 hub.onion_key,
-                HopPayload::Forward { scid: self.receiver_scid, amount, expiry, upfront_fee: Msat::ZERO, flags: 0 },
+                HopPayload::Forward {
+                    scid: self.receiver_scid,
+                    amount,
+                    expiry,
+                    upfront_fee: Msat::ZERO,
+                    voucher_id: Default::default(),
+                    flags: 0,
+                },
             ),
             (
                 PEER_ONION_KEY,
-                HopPayload::Forward { scid: Scid(seed), amount, expiry, upfront_fee: Msat::ZERO, flags: 0 },
+                HopPayload::Forward {
+                    scid: Scid(seed),
+                    amount,
+                    expiry,
+                    upfront_fee: Msat::ZERO,
+                    voucher_id: Default::default(),
+                    flags: 0,
+                },
             ),
         ];
         let built = OnionPacket::build(&*self.keyring, &rand::random(), &hash, &hops);

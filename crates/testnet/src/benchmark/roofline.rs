@@ -64,8 +64,14 @@ pub(crate) fn estimate_unit_costs(directory: &Path) -> Result<UnitCosts> {
 fn measure_cryptography(iteration_count: usize) -> Result<[UnitCost; 5]> {
     let (keys, proof, lock_hash) = (Keys::from_seed(&rand::random()), [7; PROOF_BYTES], LockHash(rand::random()));
     let (node_id, onion_key, signature) = (keys.node_id(), keys.onion_key(), keys.sign(&proof));
-    let payload =
-        HopPayload::Forward { scid: Scid(1), amount: Msat(1), expiry: Tick(1), upfront_fee: Msat(1), flags: 0 };
+    let payload = HopPayload::Forward {
+        scid: Scid(1),
+        amount: Msat(1),
+        expiry: Tick(1),
+        upfront_fee: Msat(1),
+        voucher_id: Default::default(),
+        flags: 0,
+    };
     let build_onion = || {
         let built = OnionPacket::build(&keys, &rand::random(), &lock_hash, &[(onion_key, payload); ONION_HOP_COUNT]);
         built.ok().context("cannot build an onion")

@@ -47,6 +47,7 @@ impl IncomingHtlc {
             add_sequence: _,
             is_detached_after_rebuild: _,
             registry: _,
+            voucher: _,
         } = *self;
         (htlc, secret, received_at, is_endorsed, tag, failed_event.as_ref().map(|event| event.index))
     }

@@ -14,7 +14,10 @@ use sablewire_proto::{
     wire::{AddRouting, RouteQueue},
 };
 
-use crate::runtime::{NodeTime, Sequence};
+use crate::{
+    policy::Voucher,
+    runtime::{NodeTime, Sequence},
+};
 
 /// The least ticks from now to an expiry, which leave the payee time to register.
 pub(crate) const MIN_EXPIRY_TICKS: u64 = 3;
@@ -130,6 +133,9 @@ pub(crate) struct IncomingHtlc {
     /// The booked failure, which a settle supersedes. It is stored in an entry of its own.
     #[borsh(skip)]
     pub failed_event: Option<Box<ForwardEvent>>,
+    /// The voucher that the onion names. Its amount is 0 until the forward looks it up.
+    #[borsh(skip)]
+    pub voucher: Option<Box<Voucher>>,
     /// The record that holds the add. A fulfill acknowledges it, and so must not precede it.
     #[borsh(skip)]
     pub add_sequence: Sequence,
@@ -221,10 +227,15 @@ impl IncomingHtlc {
             tag: CircuitTag::EMPTY,
             release_delay: ReleaseDelay::None,
             failed_event: None,
+            voucher: None,
             add_sequence: Sequence::default(),
             is_detached_after_rebuild: false,
             registry: RegistryProgress::Idle,
         }
+    }
+
+    pub fn get_voucher_amount(&self) -> Msat {
+        self.voucher.as_ref().map_or(Msat::ZERO, |voucher| voucher.amount)
     }
 
     /// The node has neither fulfilled nor failed the HTLC.

@@ -27,6 +27,8 @@ pub(crate) struct Counters {
     pub incoming: Usage,
     /// Outgoing HTLCs that are answered and stay in the channel until the upstream settle arrives.
     pub unsettled: Usage,
+    /// Fulfilled forwards in the channel that no registration will end: their fees do not pay for one, or they have expired.
+    pub unclaimable: Usage,
     /// Detached outgoing HTLCs that await their late settle.
     pub late: Usage,
     /// Unpaid incoming HTLCs of this node's invoices that have a claim deadline, and have not failed or lapsed.
@@ -155,11 +157,17 @@ impl Change {
             (OutgoingState::Offered, _) => self.apply_to_usage(&mut counters.outgoing, outgoing.htlc.amount),
             (OutgoingState::Answered, Placement::InChannel) => {
                 self.apply_to_usage(&mut counters.unsettled, outgoing.htlc.amount);
+                if outgoing.grant.as_ref().is_some_and(|grant| grant.is_unclaimable()) {
+                    self.apply_to_usage(&mut counters.unclaimable, outgoing.htlc.amount);
+                }
                 match (self, &outgoing.grant) {
                     (Self::Add, Some(grant)) => unsettled_htlcs.add_grant(grant),
                     (Self::Remove, Some(grant)) => unsettled_htlcs.remove_grant(grant),
                     (_, None) => {}
                 }
+            }
+            (OutgoingState::Failed(_), Placement::InChannel) if outgoing.fulfilled_at.is_some() => {
+                self.apply_to_usage(&mut counters.unclaimable, outgoing.htlc.amount)
             }
             (OutgoingState::Settling(_), Placement::Detached) => {
                 self.apply_to_usage(&mut counters.late, outgoing.htlc.amount)

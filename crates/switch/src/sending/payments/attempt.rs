@@ -118,6 +118,7 @@ impl ActivePayment {
         }
         let attempt_secret = AttemptSecret(context.rng.random());
         let now = context.now();
+        self.quote_history.vouchers.planned_at = now;
         let find_route = |router: &mut Router, includes_connecting_links| {
             let route = RoutePlanner { context, links, payment: self, attempt_secret, includes_connecting_links }
                 .plan_route(router, fee_budget);
@@ -216,6 +217,7 @@ impl ActivePayment {
         let success_fee = plan.amount() - plan.get_delivered_amount();
         let (hop_ids, PricedRoute { hops, amount, expiry, upfront_fee, prepayments, .. }) =
             (plan.list_hops(), plan.route);
+        self.quote_history.vouchers.record_route(&hops, prepayments);
         let (onion, secrets) = onion.map_err(|hop_index| self.exclude_channel(hops[hop_index].scid, "no_route"))?;
         let routing = AddRouting { is_endorsed: self.terms.is_endorsed, headroom: self.terms.headroom.0, onion };
         let lock = HashLock { hash: plan.lock_hash, expiry };

@@ -18,6 +18,7 @@ mod send_rate;
 mod send_window;
 mod slow_peers;
 mod split;
+mod vouchers;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -384,6 +385,7 @@ impl OutboundPayments {
             && (active.lock_kind, lock.hash.kind()) == (LockKind::Plain, LockKind::Attempt)
         {
             active.reservation_expiry = Some(compute_reservation_expiry(lock.expiry));
+            active.quote_history.vouchers.record_failure(context.now(), &attempt, failure);
             return self.take_step(context, lost_period, index, Step::Attempt);
         }
         // Only the peers' `max_invoice_time` tells an expired attempt from a payment of the lost period.

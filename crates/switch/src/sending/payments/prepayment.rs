@@ -9,11 +9,12 @@ use sablewire_proto::{
     onion::{Failure, FailureCode},
     prepayment::compute_short_hold_ms,
 };
-use sablewire_routing::{Prepayments, RouteHop, RouteQuery, Router};
+use sablewire_routing::{Prepayments, RouteHop, RouteQuery, Router, Voucher};
 
 use super::{
     attempt::Step,
     record::{ActivePayment, Attempt},
+    vouchers::Vouchers,
 };
 use crate::runtime::{Context, NodeTime};
 
@@ -39,6 +40,7 @@ pub(crate) struct QuoteHistory {
     pub(super) lost_attempt_count: u32,
     /// The receiver may be a sink, which holds payments in order to jam at their senders' cost.
     pub(super) is_receiver_suspect: bool,
+    pub(super) vouchers: Vouchers,
 }
 
 /// For each receiver, the payment index and the overdue time of its prepaid attempts since its last settled payment: the
@@ -98,7 +100,12 @@ impl ActivePayment {
             && (!requires_short_hold || self.can_be_short(context))
     }
 
-    /// Adds the quoted prepayments to `hops` if the payment may and can pay them. Otherwise the forwarders may still waive
+    /// Returns the vouchers for a route of `query`. Several parts could name the same one, so they name none.
+    pub(super) fn list_vouchers(&self, query: &RouteQuery) -> &[Voucher] {
+        if query.amount == self.invoice.amount_msat { &self.quote_history.vouchers.unredeemed } else { &[] }
+    }
+
+    /// Deducts the vouchers from `hops`, and adds the quoted prepayments if the payment may and can pay them. Otherwise the forwarders may still waive
     /// them. The error is a channel that has just refused to.
     pub(super) fn add_prepayments(
         &self,
@@ -107,13 +114,18 @@ impl ActivePayment {
         query: &RouteQuery,
         hops: &mut Vec<RouteHop>,
     ) -> Result<Prepayments, Scid> {
-        let prepaid_route = router.add_prepayments(query.now, hops).filter(|(prepaid_hops, prepayments)| {
-            self.may_prepay(context, prepayments.requires_short_hold)
-                && query.compute_fee(prepaid_hops[0].htlc) <= query.max_fee
-        });
+        let vouchers = self.list_vouchers(query);
+        let prepaid_route =
+            router.add_prepayments(query.now, hops, vouchers, true).filter(|(prepaid_hops, prepayments)| {
+                self.may_prepay(context, prepayments.requires_short_hold)
+                    && query.compute_fee(prepaid_hops[0].htlc) <= query.max_fee
+            });
+        let prepaid_route = prepaid_route.or_else(|| router.add_prepayments(query.now, hops, vouchers, false));
         if let Some((prepaid_hops, prepayments)) = prepaid_route {
             *hops = prepaid_hops;
-            return Ok(prepayments);
+            if !prepayments.is_empty() {
+                return Ok(prepayments);
+            }
         }
         let quoted_hop = hops.iter().find(|hop| self.quote_history.quoted_scids.contains(&hop.scid));
         quoted_hop.map_or(Ok(Prepayments::default()), |hop| Err(hop.scid))
@@ -129,14 +141,15 @@ impl ActivePayment {
         failure: Failure,
     ) -> Option<Step> {
         let (now, hop_index) = (Timestamp(context.now().0), failure.hop_index + 1);
+        self.quote_history.vouchers.record_failure(context.now(), attempt, failure);
         if !attempt.prepayments.is_empty() {
             self.quote_history.lost_attempt_count += 1;
             self.record_lost_prepayments(now, router, attempt, failure);
         }
         let (quote, &hop @ (scid, _)) = failure.quote.zip(attempt.hops.get(hop_index))?;
-        // A forwarder that quotes again after its prepayment would collect it twice.
-        if attempt.prepayments.includes_hop(hop_index)
-            || !router.record_quote(now, &attempt.hops[failure.hop_index].1, hop, quote)
+        // A second quote of one forwarder informs only later payments.
+        if !router.record_quote(now, &attempt.hops[failure.hop_index].1, hop, quote)
+            || attempt.prepayments.includes_hop(hop_index)
             || !self.may_prepay(context, quote.requires_short_hold)
         {
             return None;

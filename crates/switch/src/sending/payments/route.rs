@@ -6,7 +6,7 @@ use sablewire_proto::{
     onion::{HopPayload, MAX_HOP_COUNT},
 };
 use sablewire_routing::{
-    AttemptKind, ExpiryLimits, FirstHop, HtlcTerms, Limit, Prepayments, RouteHop, RouteQuery, Router,
+    AttemptKind, ExpiryLimits, FirstHop, HtlcTerms, Limit, Prepayments, RouteHop, RouteQuery, Router, Voucher,
 };
 
 use super::record::{ActivePayment, ExpiryTerms};
@@ -131,7 +131,7 @@ impl<'a> RoutePlanner<'a> {
     pub fn price_route(&self, router: &Router, query: &RouteQuery, mut hops: Vec<RouteHop>) -> PricedRoute {
         let prepayments = self.payment.add_prepayments(self.context, router, query, &mut hops);
         let (prepayments, unpaid_scid) = (prepayments.unwrap_or_default(), prepayments.err());
-        PricedRoute { prepayments, unpaid_scid, ..self.build_payloads(hops) }
+        PricedRoute { prepayments, unpaid_scid, ..self.build_payloads(hops, self.payment.list_vouchers(query)) }
     }
 
     fn apply_max_expiry(&self, limits: ExpiryLimits) -> ExpiryLimits {
@@ -156,7 +156,7 @@ impl<'a> RoutePlanner<'a> {
         if payment.terms.route.is_some() { ExpiryLimits { min_final_ticks: 0, ..limits } } else { limits }
     }
 
-    fn build_payloads(&self, hops: Vec<RouteHop>) -> PricedRoute {
+    fn build_payloads(&self, hops: Vec<RouteHop>, vouchers: &[Voucher]) -> PricedRoute {
         let Self { context, payment: ActivePayment { invoice, terms, .. }, attempt_secret, .. } = *self;
         // A given expiry that has passed counts as 0 ticks.
         let base_tick = terms.expiry.get_final_expiry().map_or(context.tick(), |expiry| expiry.min(context.tick()));
@@ -168,6 +168,9 @@ impl<'a> RoutePlanner<'a> {
                     scid: next_hop.scid,
                     amount,
                     expiry: compute_expiry(next_hop),
+                    voucher_id: Voucher::find_for_hop(vouchers, &hops, hop_index)
+                        .map(|voucher| voucher.id)
+                        .unwrap_or_default(),
                     upfront_fee,
                     flags: 0,
                 }
