@@ -1,5 +1,7 @@
 """The promise checks that apply to an upgrade, and those that only an upgrade needs."""
 
+import hashlib
+import json
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -32,9 +34,38 @@ class OldFieldFilter:
         return value
 
 
+class SwapLegRenamer:
+    """Gives the second leg of each swap a preimage and a hash of its own, because the checks identify invoices by hash."""
+
+    def __init__(self, record_file: Path) -> None:
+        with record_file.open() as file:
+            entries = [entry for line in file if (entry := json.loads(line))["kind"] in ("intent", "swap", "request")]
+        keys = {entry["keys"][0] for entry in entries if entry["kind"] == "swap"}
+        self._legs = [entry for entry in entries if entry["kind"] == "intent" and entry["key"] in keys]
+        self._preimages = {
+            entry["path"].split("/")[3]: bytes.fromhex(entry["body"]["preimage"])
+            for entry in entries
+            if entry["kind"] == "request" and entry["path"].endswith("/settle") and "preimage" in entry["body"]
+        }
+
+    def rename_leg(self, entry: JsonObject) -> JsonObject:
+        """Return any nested object unchanged."""
+        if entry.get("kind") not in ("intent", "request", "event"):
+            return entry
+        subject = entry.get("path", f"/v1/{entry.get('type')}")
+        for leg in self._legs:
+            node = leg["route"][0 if subject.startswith("/v1/payment") else -1]
+            if entry == leg or (entry.get("node") == node and subject.startswith(("/v1/payment", "/v1/invoice"))):
+                preimage = self._preimages[leg["payment_hash"]]
+                text = json.dumps(entry).replace(preimage.hex(), preimage[::-1].hex())
+                entry = json.loads(text.replace(leg["payment_hash"], hashlib.sha256(preimage[::-1]).hexdigest()))
+        return entry
+
+
 def load_upgrade_record(record_file: Path) -> Record:
     """Parse `record_file`. An attempt with a plain lock by a binary without reservations has one first hop."""
-    record = Record(record_file, OldFieldFilter().filter_object)
+    field_filter, renamer = OldFieldFilter(), SwapLegRenamer(record_file)
+    record = Record(record_file, lambda value: renamer.rename_leg(field_filter.filter_object(value)))
     for checkpoint in record.checkpoints.values():
         checkpoint.unreserved_keys = {key for entry in record.entries["unreserved_attempts"] for key in entry["keys"]}
     return record
@@ -70,6 +101,7 @@ def count_upgrade_events(record: Record) -> dict[str, int]:
         counts[f"{status} forwards of the old binary"] = sum(forward["status"] == status for forward in forwards)
     new_intents = [intent for intent in checkpoint.intents if intent["time"] > record.entries["new_state"][0]["time"]]
     counts["new payments settled"] = sum(map(checkpoint.is_settled, new_intents))
+    counts["swaps"] = len(record.entries["swap"])
     counts["restores of old backups"] = sum(fault["action"] == "restored_disk" for fault in record.entries["fault"])
     return counts
 

@@ -15,6 +15,7 @@ from faults import Fault, end_fault, inject_faults, start_fault
 from load import HONEST_PAYMENTS_PER_SECOND, MIXED_CLASSES, generate_load
 from network import Network
 from observer import is_network_idle, record_checkpoint, record_exports, wait_for_info
+from ownership_payments import start_swap
 from payments import prepare_payment, start_accepted_hold
 from phases import open_channels
 from recovery_phases import RESTORED_NODES, run_restore_phase
@@ -83,6 +84,9 @@ def run_upgrade_under_load(client: Client, generator: random.Random, new_binary:
     cancelled_holds = [start_accepted_hold(client, "cancelled", *pair) for pair in HOLD_PAIRS]
     expiring_holds = [start_accepted_hold(client, "timeout", *pair) for pair in HOLD_PAIRS]
     registered_hold = start_accepted_hold(client, "held", "mallory", "sink")
+    # The old binary sends both legs of the first swap, and one leg of the second.
+    swaps = [start_swap(client, *pair, generator, requests_attempt_lock=False) for pair in HOLD_PAIRS[:2]]
+    swaps[0].send_second_leg()
     with generate_load(client, generator.random(), HONEST_PAYMENTS_PER_SECOND, MIXED_CLASSES, HONEST_PAIRS):
         time.sleep(1)
         for node in RESTORED_NODES:
@@ -99,11 +103,15 @@ def run_upgrade_under_load(client: Client, generator: random.Random, new_binary:
             payment.settle_invoice()
         for payment in cancelled_holds:
             payment.cancel_invoice()
+        swaps[1].send_second_leg()
+        for swap in swaps:
+            swap.reveal_preimage()
         time.sleep(3)
     client.wait_until(partial(is_network_idle, client), "an idle network after the upgrade")
     for payment in unpaid_payments:
         payment.request["expiry_tick"] = client.ledger_tick + LONG_EXPIRY_TICKS
-    for payment in (*settled_holds, registered_hold, *unpaid_payments):
+    swap_legs = [leg for swap in swaps for leg in (swap.first, swap.second)]
+    for payment in (*settled_holds, registered_hold, *unpaid_payments, *swap_legs):
         payment.expect_status("settled")
     for payment in (*cancelled_holds, *expiring_holds):
         payment.expect_status("failed")
