@@ -136,6 +136,11 @@ impl LedgerService {
         self.reconnection_wait.is_active()
     }
 
+    /// Returns whether the handshakes in progress are not those of the nodes that [`Self::await_reconnections`] awaits.
+    pub fn have_reconnections_ended(&self) -> bool {
+        self.reconnection_wait.have_returns_ended()
+    }
+
     /// Returns how many of the nodes that [`Self::await_reconnections`] awaits have not returned.
     pub fn count_unconnected_nodes(&self) -> usize {
         self.reconnection_wait.count_absent_nodes()

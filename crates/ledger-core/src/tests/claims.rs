@@ -196,3 +196,28 @@ fn no_operation_registers_a_lock_from_its_claim_deadline_on() {
         assert_eq!(state.build_expiry_statement(&[lock]).is_none(), expected, "{is_carrier} {deadline}");
     }
 }
+
+#[test]
+fn reconnections_end_once_most_nodes_are_back_and_no_other_follows() {
+    let mut harness = Harness::without_min_capacity();
+    for peer in [B, C] {
+        harness.execute_operation(A, create_open(harness.keys[peer].node_id(), DEPOSIT, 0));
+    }
+    let connect_node = |harness: &mut Harness, node: usize| {
+        let acquisition = Acquisition { instance_id: InstanceId(node as u64 + 1), ..Acquisition::default() };
+        harness.send_request(node, LedgerRequest::AcquireNode(Box::new(acquisition)));
+        harness.send_request(node, LedgerRequest::Heartbeat { sent_at: Timestamp(0), graph_version: 1 });
+    };
+    [A, B, C].into_iter().for_each(|node| connect_node(&mut harness, node));
+    let block = harness.service.propose_grants().unwrap();
+    harness.service.apply_block(&block);
+    harness.restart_service();
+    harness.service.await_reconnections();
+    for (now_ms, returning_node, expected) in
+        [(100, Some(A), false), (6000, None, false), (6100, Some(B), false), (7599, Some(A), false), (7600, None, true)]
+    {
+        harness.service.set_time(now_ms);
+        returning_node.into_iter().for_each(|node| connect_node(&mut harness, node));
+        assert_eq!(harness.service.have_reconnections_ended(), expected, "at {now_ms} ms");
+    }
+}

@@ -241,7 +241,10 @@ impl Leader {
             self.has_new_stall = true;
             return self.resume_clock(now);
         }
-        let must_wait = self.context.hints.has_handshake_backlog() || self.service.is_awaiting_reconnections();
+        // A large network always has handshakes in progress: those for claims, and the unfinished ones of failed machines.
+        let must_wait = self.service.is_awaiting_reconnections()
+            || self.context.hints.admission.is_awaiting_clients()
+            || (self.context.hints.has_handshake_backlog() && !self.service.have_reconnections_ended());
         if !(must_wait && self.schedule.postpone_resumption(now)) {
             if let Some(duration) = self.schedule.measure_hold(now).filter(|_| self.service.state().is_ticking()) {
                 let missing_node_count = self.service.count_unconnected_nodes();
