@@ -228,16 +228,20 @@ fn receiver_without_the_ledger_is_paid_without_a_deadline() {
 #[test]
 fn receiver_limits_one_peers_unpaid_htlcs_with_a_deadline() {
     let mut world = start_default_network(&[[A, B]]);
-    let request = InvoiceRequest { amount_msat: Msat(DEPOSIT.0 / 5), ..build_request(HoldAction::Settle, 1000) };
+    // The first HTLCs are revealed at once, and stay unpaid for the round trip.
+    crate::payment_flow::replace_link(&mut world, [A, B], 1000, None);
+    let request = InvoiceRequest { amount_msat: Msat(DEPOSIT.0 / 5), ..build_request(HoldAction::Settle, 0) };
     for _ in 0..3 {
         let invoice = create_invoice(&mut world, B, request.clone());
         pay_with_timeout(&mut world, A, &invoice, None);
         world.run_for(150);
     }
-    let htlcs = get_channel(&world, A, AB).outgoing.proof.htlcs;
-    let has_deadlines: Vec<_> = htlcs.iter().map(|htlc| htlc.lock.hash.claim_deadline().is_some()).collect();
-    assert_eq!(has_deadlines, [true, true, false]);
+    assert!(world.run_until(2000, |world| get_channel(world, A, AB).outgoing.proof.header.body.next_htlc_id.0 == 4));
+    let retry = *get_channel(&world, A, AB).outgoing.proof.htlcs.last().unwrap();
+    assert_eq!(retry.lock.hash.claim_deadline(), None);
     assert_eq!(collect_failures(&mut world, 3), []);
+    let attempt_counts: Vec<_> = world.resolved_payments.iter().map(|(.., view)| view.attempt_count).collect();
+    assert_eq!(attempt_counts, [1, 1, 2]);
     assert_promises(&mut world);
 }
 

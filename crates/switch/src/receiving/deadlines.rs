@@ -14,9 +14,11 @@ use crate::{
     resolution::{estimate_ledger_delay_ms, is_deadline_out_of_range},
 };
 
-/// The unpaid HTLCs with a deadline from one peer are at most this part of its channels' capacity, or a single HTLC.
+/// The revealed and unpaid HTLCs with a deadline from one peer are at most this part of its channels' capacity, or a single HTLC.
 /// The parts of one payment can come on top.
 const MAX_EXPOSURE_PERCENT: u64 = 25;
+/// Outlasts the interval at which a reveal is tried again.
+const REVEAL_BLOCK_MS: u64 = 200;
 
 impl Switch {
     /// Returns whether `htlc` is the next attempt of the payment that the invoice `record` has accepted.
@@ -49,6 +51,7 @@ impl Switch {
         if record.lock_terms.get_request().min_claim_window_ms.is_none()
             || (!self.ledger.is_answering() && !is_deadline_expiry)
             || (!htlc.lock.hash.is_part() && self.exceeds_exposure_limit(scid, htlc.amount))
+            || self.has_blocked_reveal(scid)
         {
             return Err(FailureCode::DeadlineRefused);
         }
@@ -86,6 +89,23 @@ impl Switch {
         } else {
             Ok(())
         }
+    }
+
+    /// Checks that the opening of an HTLC with a deadline, of `amount` on the channel `scid`, may be revealed beside the unpaid
+    /// ones. While it waits for those, its peer's further deadlines are refused, so that they cannot keep it waiting.
+    pub(super) fn check_exposure(&mut self, scid: Scid, amount: Msat) -> Result<(), CommandError> {
+        if !self.exceeds_exposure_limit(scid, amount) {
+            return Ok(());
+        }
+        let (now, blocks) = (self.context.now(), &mut self.state.invoices.reveal_blocks);
+        blocks.retain(|_, end| now < *end);
+        blocks.insert(self.state.links.get(scid).peer(), now.add_ms(REVEAL_BLOCK_MS));
+        Err(CommandError::Unavailable(format!("channel {scid} has too many unpaid HTLCs")))
+    }
+
+    fn has_blocked_reveal(&self, scid: Scid) -> bool {
+        let end = self.state.invoices.reveal_blocks.get(&self.state.links.get(scid).peer());
+        end.is_some_and(|end| self.context.now() < *end)
     }
 
     pub(super) fn exceeds_exposure_limit(&self, scid: Scid, amount: Msat) -> bool {

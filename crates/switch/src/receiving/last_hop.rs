@@ -172,7 +172,7 @@ impl Switch {
                 key.scid
             )));
         }
-        let HashLock { hash, expiry } = incoming.htlc.lock;
+        let Htlc { amount, lock: HashLock { hash, expiry }, .. } = incoming.htlc;
         if let (Some(_), &Successor::Invoice { index, .. }) = (hash.claim_deadline(), &incoming.successor) {
             self.check_claim_window(index, incoming.htlc.lock)?;
         }
@@ -200,6 +200,9 @@ impl Switch {
             return Err(CommandError::Unavailable(format!(
                 "the ledger has not reported its tick, and may have reached the HTLC's expiry at tick {expiry}"
             )));
+        }
+        if hash.claim_deadline().is_some() && !hash.is_part() {
+            self.check_exposure(key.scid, amount)?;
         }
         Ok(Opening { preimage, attempt_secret, claim_deadline: hash.claim_deadline(), is_part: hash.is_part() })
     }

@@ -31,8 +31,7 @@ pub(crate) struct Counters {
     pub unclaimable: Usage,
     /// Detached outgoing HTLCs that await their late settle.
     pub late: Usage,
-    /// Unpaid incoming HTLCs of this node's invoices that have a claim deadline, and have not failed or lapsed.
-    /// A part counts once it is fulfilled, so that incomplete sets displace no payment.
+    /// Fulfilled and unpaid incoming HTLCs of this node's invoices that have a claim deadline, and have not lapsed.
     pub urgent_receipts: Usage,
     /// The HTLCs of both directions that are not detached.
     pub pending_count: usize,
@@ -127,10 +126,8 @@ impl Change {
             self.apply_to_index(&mut indices.swap_legs, (incoming.htlc.lock, key));
         }
         self.apply_to_count(&mut counters.pending_count);
-        if let (Successor::Invoice { .. }, IncomingState::Pending | IncomingState::Fulfilled(_)) =
-            (&incoming.successor, &incoming.state)
+        if let (Successor::Invoice { .. }, IncomingState::Fulfilled(_)) = (&incoming.successor, &incoming.state)
             && incoming.htlc.lock.hash.claim_deadline().is_some()
-            && !(incoming.htlc.lock.hash.is_part() && incoming.is_unanswered())
         {
             self.apply_to_usage(&mut counters.urgent_receipts, incoming.htlc.amount);
         }

@@ -4,13 +4,16 @@ mod creation;
 mod parts;
 mod record;
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use record::{LockTerms, ReservationState};
 use sablewire_api::{CommandError, HoldAction};
 use sablewire_archive::Directory;
 use sablewire_proto::{
-    MAX_EXPIRY_TICKS, Msat, PayerId, PaymentHash, PaymentSecret, Tick,
+    MAX_EXPIRY_TICKS, Msat, NodeId, PayerId, PaymentHash, PaymentSecret, Tick,
     invoice::{InvoiceTerms, set_repeat_flag},
     lock::{LockKind, PaymentId, Reservation},
     onion::FailureCode,
@@ -22,7 +25,7 @@ use crate::{
     forwarding::{HtlcKey, MIN_EXPIRY_TICKS},
     recovery::LostPeriod,
     resolution::measure_ms_until_margin,
-    runtime::{Context, Output, Task},
+    runtime::{Context, NodeTime, Output, Task},
 };
 
 pub(crate) use creation::compute_default_claim_window_ms;
@@ -38,11 +41,14 @@ pub(crate) struct InvoiceRegistry {
     open_count: usize,
     /// Those of them whose cancellation waits for the lease or for the end of a reservation.
     expired_indices: BTreeSet<u64>,
+    /// Until when a reveal waits for the unpaid HTLCs of each peer.
+    pub(super) reveal_blocks: BTreeMap<NodeId, NodeTime>,
 }
 
 impl InvoiceRegistry {
     pub fn new(result_directory: &Arc<dyn Directory>) -> Self {
-        Self { history: History::new(result_directory), open_count: 0, expired_indices: BTreeSet::new() }
+        let (open_count, expired_indices, reveal_blocks) = Default::default();
+        Self { history: History::new(result_directory), open_count, expired_indices, reveal_blocks }
     }
 
     pub fn history(&self) -> &History<InvoiceRecord> {

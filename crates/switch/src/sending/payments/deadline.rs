@@ -34,6 +34,8 @@ const QUEUE_HALF_LIFE_MS: u64 = 4000;
 const MAX_QUEUE_MS: u64 = 3000;
 /// Assumed until the first ping of a session is answered.
 const UNMEASURED_ROUND_TRIP_MS: u16 = 500;
+/// A sender cannot see the later hops. With `claim_deadline_ms / 2`, this covers round trips of 500 ms on each of them.
+const MIN_LATER_HOP_MS: u64 = 650;
 /// The wait for the only route is this, doubled for each attempt so far.
 const BASE_BACKOFF_MS: u64 = 500;
 /// Bounds the doublings of a deadline and of a backoff.
@@ -58,6 +60,7 @@ pub(crate) struct DeadlineTerms {
 pub(crate) struct DeadlineHistory {
     missed_count: u32,
     is_refused: bool,
+    has_expired_at_receiver: bool,
     /// The payment has backed off since its last attempt, and not yet returned to the routes that have failed.
     has_waited: bool,
 }
@@ -132,6 +135,18 @@ impl ActivePayment {
         self.deadline_history.missed_count > 0
     }
 
+    /// Returns the ticks that a receiver which has refused an expiry may be ahead of the other peers. Without a heartbeat
+    /// since the ledger stalled or held its clock, it counts that time as ticks.
+    pub(super) fn estimate_receiver_lead(&self, context: &Context) -> u64 {
+        if !self.deadline_history.has_expired_at_receiver {
+            return 0;
+        }
+        context
+            .ticks
+            .estimate_sender_lead(context.now())
+            .saturating_sub(context.ticks.estimate_peer_lead(context.now()))
+    }
+
     /// Returns whether the request's `timeout_seconds` forbids another attempt. A granted reservation continues its attempt.
     pub(super) fn has_timed_out(&self, context: &Context) -> bool {
         self.deadline_terms.timeout_seconds.is_some()
@@ -176,8 +191,12 @@ impl ActivePayment {
         if self.terms.expiry.get_final_expiry().is_some() || (is_risky && timeout_seconds.is_none()) {
             return None;
         }
+        // One of the `EXTRA_TICKS` is spare.
+        let min_route_ms = (MIN_LATER_HOP_MS * (route.hops.len() as u64 - 1)).saturating_sub(context.ticks.tick_ms);
+        let route_ms = route_ms.max(min_route_ms);
         let base_ms = context.config.claim_deadline_ms.max(context.config.claim_deadline_ms / 2 + route_ms);
-        let start = context.tick().saturating_add(context.ticks.estimate_peer_lead(context.now()) + EXTRA_TICKS);
+        let lead_ticks = context.ticks.estimate_peer_lead(context.now()) + self.estimate_receiver_lead(context);
+        let start = context.tick().saturating_add(lead_ticks + EXTRA_TICKS);
         let to_tick = |window_ms: u64| {
             start.saturating_add(window_ms.saturating_add(receiver_ms).div_ceil(context.ticks.tick_ms))
         };
@@ -207,6 +226,7 @@ impl ActivePayment {
         use FailureCode::*;
         self.deadline_history.has_waited = false;
         let is_from_receiver = failure.hop_index + 1 == attempt.hops.len();
+        self.deadline_history.has_expired_at_receiver |= is_from_receiver && failure.code == Some(ExpiryOutOfRange);
         match (failure.code, step) {
             (Some(code @ (Expired | ExpiredUnacknowledged | DeadlineTooSoon)), step) if has_deadline => {
                 self.deadline_history.missed_count += 1;

@@ -152,7 +152,8 @@ impl<'a> RoutePlanner<'a> {
             let final_ticks = final_expiry.ticks_since(context.tick());
             return ExpiryLimits { final_ticks, min_final_ticks: final_ticks, max_ticks: MAX_EXPIRY_TICKS };
         }
-        let limits = compute_default_expiry(context, payment.invoice.hold_ms);
+        let mut limits = compute_default_expiry(context, payment.invoice.hold_ms);
+        limits.final_ticks = limits.final_ticks.saturating_add(payment.estimate_receiver_lead(context));
         if payment.terms.route.is_some() { ExpiryLimits { min_final_ticks: 0, ..limits } } else { limits }
     }
 

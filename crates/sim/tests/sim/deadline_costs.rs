@@ -1,9 +1,11 @@
-//! Limits of claim deadlines. The test of an open bug passes its control, and then fails with its id.
+//! Claim deadlines cost nothing to a payment that would settle without them.
+
+use std::{cell::Cell, rc::Rc};
 
 use sablewire_api::{HoldAction::Settle, InvoiceRequest, PaymentStatus};
 use sablewire_proto::{Msat, wire::PeerMessage};
 use sablewire_scenario::{FaultAction::Pause, NodeIndex};
-use sablewire_sim::Payload;
+use sablewire_sim::{LEDGER, Payload};
 
 use crate::{
     deadlines::{pay_with_timeout, wait_for_result},
@@ -12,7 +14,6 @@ use crate::{
 };
 
 #[test]
-#[should_panic(expected = "K348:")]
 fn held_payment_fails_no_other_payment_of_its_peer() {
     let pay_beside_hold = |timeout_seconds| {
         let mut world = start_default_network(&[[A, B]]);
@@ -25,7 +26,7 @@ fn held_payment_fails_no_other_payment_of_its_peer() {
         wait_for_result(&mut world).failure_reason
     };
     assert_eq!(pay_beside_hold(None), None);
-    assert_ne!(pay_beside_hold(Some(20)).as_deref(), Some("deadline_refused"), "K348: the payment has failed");
+    assert_eq!(pay_beside_hold(Some(20)), None);
 }
 
 #[test]
@@ -55,14 +56,12 @@ fn false_queue_does_not_prolong_a_payment_through_a_silent_forwarder() {
 }
 
 #[test]
-#[should_panic(expected = "K350:")]
 fn slow_links_after_a_fast_first_hop_need_no_registration() {
     const LINE: [[NodeIndex; 2]; 6] = [[A, B], [B, C], [C, D], [D, E], [E, 5], [5, 6]];
     let count_registrations = |round_trip_ms| {
         let mut world = start_network(&LINE, |config| {
             (config.ledger.tick_ms, config.ledger.dispute_window_ticks) = (25, 4000);
         });
-        // The sender takes every hop to be as fast as its own.
         LINE[1..].iter().for_each(|nodes| replace_link(&mut world, *nodes, round_trip_ms, None));
         start_payment(&mut world, [A, 6]);
         assert_all_settle(&mut world, 1);
@@ -70,5 +69,57 @@ fn slow_links_after_a_fast_first_hop_need_no_registration() {
         world.get_ledger_state().registrations().len()
     };
     assert_eq!(count_registrations(100), 0);
-    assert_eq!(count_registrations(500), 0, "K350: a lock is registered");
+    assert_eq!(count_registrations(500), 0);
+}
+
+#[test]
+fn large_hold_is_revealed_alone_although_its_peer_keeps_paying() {
+    let mut world = start_default_network(&[[A, B]]);
+    replace_link(&mut world, [A, B], 200, None);
+    let request = InvoiceRequest { amount_msat: Msat(DEPOSIT.0 / 2), ..build_request(Settle, 2000) };
+    let held_invoice = create_invoice(&mut world, B, request);
+    pay_with_timeout(&mut world, A, &held_invoice, Some(20));
+    for _ in 0..200 {
+        let invoice = create_invoice(&mut world, B, build_request(Settle, 0));
+        pay_with_timeout(&mut world, A, &invoice, Some(20));
+        world.run_for(20);
+    }
+    assert_eq!(get_status(&world, A, held_invoice.payment_hash), PaymentStatus::Settled);
+    assert_all_settle(&mut world, 201);
+    assert_promises(&mut world);
+}
+
+#[test]
+fn holds_that_end_together_stay_within_the_exposure_limit() {
+    let mut world = start_default_network(&[[A, B], [B, C]]);
+    world.mark_cheater(B);
+    let fulfill_count = Rc::new(Cell::new(0));
+    let counted_fulfills = fulfill_count.clone();
+    capture_messages(&mut world, move |envelope| {
+        let is_fulfill =
+            matches!((envelope.source, &envelope.payload), (C, Payload::Peer(PeerMessage::Fulfill { .. })));
+        counted_fulfills.set(counted_fulfills.get() + u32::from(is_fulfill));
+        is_fulfill
+    });
+    for _ in 0..4 {
+        let request = InvoiceRequest { amount_msat: Msat(DEPOSIT.0 / 5), ..build_request(Settle, 1000) };
+        let invoice = create_invoice(&mut world, C, request);
+        pay_with_timeout(&mut world, A, &invoice, Some(20));
+    }
+    world.run_for(1500);
+    assert_eq!(fulfill_count.get(), 2, "a quarter of the capacity covers two of them");
+}
+
+#[test]
+fn receiver_that_has_missed_a_stall_of_the_ledger_is_paid() {
+    let mut world = start_network(&[[A, B], [B, C]], |config| {
+        (config.ledger.tick_ms, config.ledger.dispute_window_ticks) = (25, 4000);
+    });
+    world.run_for(1000);
+    capture_messages(&mut world, |envelope| (envelope.source, envelope.target) == (LEDGER, C));
+    world.inject_fault(LEDGER, Pause, 10_000);
+    world.run_for(12_000);
+    start_payment(&mut world, [A, C]);
+    assert_all_settle(&mut world, 1);
+    assert_promises(&mut world);
 }
