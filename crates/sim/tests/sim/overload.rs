@@ -133,7 +133,6 @@ fn false_reports_do_not_delay_a_receiver_that_was_slow_earlier() {
 
 /// A pays its peer C, and equally often one of 64 receivers behind B and D, which settle their payments every 2.8 s.
 #[test]
-#[should_panic(expected = "K360:")]
 fn false_reports_of_many_receivers_fail_no_payment_to_another() {
     let count_failures = |is_cheater| {
         let receivers = E..E + 64;
@@ -155,7 +154,7 @@ fn false_reports_of_many_receivers_fail_no_payment_to_another() {
         list_results(&world).filter(|view| view.receiver == peer && view.status == PaymentStatus::Failed).count()
     };
     assert_eq!(count_failures(|_| false), 0);
-    assert_eq!(count_failures(|node| node >= E), 0, "K360: payments to C have failed");
+    assert_eq!(count_failures(|node| node >= E), 0, "payments to C have failed");
 }
 
 #[test]
@@ -267,4 +266,31 @@ fn credit_bounds_the_queue_of_a_slow_peer_and_keeps_the_share_of_a_light_sender(
     assert!(failures.iter().any(|view| view.failure_reason.as_deref() == Some("node_overloaded")));
     assert!(light_failure_count == 0 && max_latency_ms < 3500, "{light_failure_count} failed; {max_latency_ms} ms");
     assert_promises(&mut world);
+}
+
+/// A pays 200 receivers in turn, of which a third are behind D. A queue at B starts a congestion when D fails.
+#[test]
+fn unreachable_receivers_delay_no_payment_to_another() {
+    for action in [FaultAction::Pause, FaultAction::Kill] {
+        let receivers = E..E + 200;
+        let last_hops = receivers.clone().map(|receiver| [[B, B, D][receiver as usize % 3], receiver]);
+        let mut world = start_default_network(&[[A, B], [B, D]].into_iter().chain(last_hops).collect::<Vec<_>>());
+        replace_link(&mut world, [A, B], 100, None);
+        world.schedule_action(2000, move |world| {
+            world.inject_fault(D, action, 60_000);
+            report_false_queues(world, |node| node == B);
+        });
+        world.schedule_action(2300, |world| report_false_queues(world, |_| false));
+        let mut reachable_indices = Vec::new();
+        for (step, receiver) in receivers.cycle().take(800).enumerate() {
+            let index = send_payment(&mut world, [A, receiver], PaymentOptions::default());
+            reachable_indices.extend((step >= 400 && receiver % 3 != 2).then_some(index));
+            world.run_for(12);
+        }
+        world.run_for(500);
+        let is_prompt = |view: &&PaymentView| view.status == PaymentStatus::Settled && measure_latency_ms(view) < 400;
+        let prompt_count =
+            list_results(&world).filter(is_prompt).filter(|view| reachable_indices.contains(&Some(view.index))).count();
+        assert_eq!(prompt_count, reachable_indices.len(), "{action:?}");
+    }
 }

@@ -355,7 +355,7 @@ impl OutboundPayments {
         let may_wait = context.now() < self.catching_up_until && error.failure_code() == FailureCode::ChannelCongested;
         if is_expiry_undecided(context, error) {
             self.undecided_indices.insert(index);
-            self.window.finish_payment(&mut context.waits, index);
+            self.window.finish_payment(context.now(), &mut context.waits, index);
         } else if let Some(active) = self.get_active_mut(index).filter(|active| !active.has_attempt()) {
             active.restart_waits.full_scids.extend(may_wait.then_some(scid));
             let step = active.interpret_refusal(scid, error);
@@ -454,7 +454,7 @@ impl OutboundPayments {
         let record = self.history.update_feed(index, true);
         context.outbox.push_durable(Output::PaymentResolved(Box::new(record.to_view())));
         self.active_count -= 1;
-        self.window.finish_payment(&mut context.waits, index);
+        self.window.finish_payment(context.now(), &mut context.waits, index);
         self.delay_deadlines.remove(&index);
         self.remaining_delays_ms.remove(&index);
         self.retry_times.remove(&index);
@@ -609,7 +609,7 @@ impl OutboundPayments {
             }
             Step::Backoff { delay_ms } => {
                 self.retry_times.insert(index, context.now().add_ms(delay_ms));
-                self.window.finish_payment(&mut context.waits, index);
+                self.window.finish_payment(context.now(), &mut context.waits, index);
                 context.schedule_after(Task::Payment { index }, delay_ms);
             }
             Step::AwaitBacklog { delay_ms } => {

@@ -38,6 +38,8 @@ pub(super) struct SendRate {
     start_count: f32,
     settle_count: f32,
     failure_count: f32,
+    /// The payments that have left the window. One that has not settled counts by the time that it has spent there.
+    exit_count: f32,
     /// The highest recent `start_count`.
     peak_start_count: f32,
     decayed_at: NodeTime,
@@ -71,7 +73,8 @@ impl SendRate {
     pub fn set_time(&mut self, now: NodeTime, has_waiters: bool) {
         let elapsed_ms = now.ms_since(std::mem::replace(&mut self.decayed_at, now)) as f32;
         let factor = 1.0 / (1.0 + elapsed_ms / RATE_PERIOD_MS);
-        for count in [&mut self.request_count, &mut self.start_count, &mut self.settle_count, &mut self.failure_count] {
+        let Self { request_count, start_count, settle_count, failure_count, exit_count, .. } = self;
+        for count in [request_count, start_count, settle_count, failure_count, exit_count] {
             *count *= factor;
         }
         self.peak_start_count /= 1.0 + elapsed_ms / PEAK_PERIOD_MS;
@@ -101,7 +104,7 @@ impl SendRate {
 
     /// Returns the limit on the payments in flight, if there is a congestion.
     ///
-    /// By Little's law, the rate of the settles stays as it is while the delay meets the target, and otherwise moves towards it.
+    /// By Little's law, the rate of the exits stays as it is while the delay meets the target, and otherwise moves towards it.
     /// A sender that meets less of its demand has a higher target, and so gains on the others.
     pub fn compute_window(&self, waiter_count: usize, usual_delay: UsualDelay) -> Option<f32> {
         self.is_congested.then(|| {
@@ -113,7 +116,7 @@ impl SendRate {
             };
             let factor = ((demand + 1.0) / (self.start_count + 1.0)).clamp(1.0, max_factor);
             let duration_ms = self.base_duration_ms + factor * target_ms;
-            1.0 + self.settle_count * duration_ms / RATE_PERIOD_MS
+            1.0 + self.exit_count * duration_ms / RATE_PERIOD_MS
         })
     }
 
@@ -126,15 +129,19 @@ impl SendRate {
         self.peak_start_count = self.peak_start_count.max(self.start_count);
     }
 
-    pub fn record_failure(&mut self) {
+    /// Records a payment that leaves the window unsettled after `duration_ms`. The window grows by the room that it has
+    /// taken, so that such payments do not reduce the rate of the others.
+    pub fn record_failure(&mut self, duration_ms: u64) {
         self.failure_count += 1.0;
+        self.exit_count += (duration_ms as f32 / (self.base_duration_ms + f32::from(SLOW_DELAY_MS))).min(1.0);
     }
 
-    /// Records a payment that has settled after `duration_ms`, of which it has waited `delay_ms` in queues.
-    pub fn record_settle(&mut self, duration_ms: Option<u64>, delay_ms: u16) {
+    /// Records a payment that has settled after `duration_ms` in the window, and has waited `delay_ms` in queues.
+    pub fn record_settle(&mut self, duration_ms: Option<u64>, delay_ms: u16, is_retry: bool) {
         self.settle_count += 1.0;
+        self.exit_count += f32::from(duration_ms.is_some());
         // Under load the waits that no fulfill reports grow too, and would enlarge the window.
-        if let Some(duration_ms) = duration_ms.filter(|_| delay_ms <= SLOW_DELAY_MS / 2) {
+        if let Some(duration_ms) = duration_ms.filter(|_| !is_retry && delay_ms <= SLOW_DELAY_MS / 2) {
             let base_ms = duration_ms.saturating_sub(delay_ms.into()) as f32;
             self.base_duration_ms += SAMPLE_WEIGHT * (base_ms - self.base_duration_ms);
         }

@@ -19,6 +19,8 @@ const SLOW_RECEIVER_DURATION_MS: u64 = 5000;
 const MAX_SLOW_RECEIVER_COUNT: usize = 16_384;
 /// An older payment is held or stalled, and uses no capacity.
 const MAX_COUNTED_AGE_MS: u64 = 3000;
+/// Nor does a payment that has started this long before one that has settled without being slow: they share no queue.
+const MAX_REORDERING_MS: u64 = SLOW_DELAY_MS as u64;
 /// How often the queues are examined while no payment finishes.
 const POLL_INTERVAL_MS: u64 = 100;
 /// A congested lane queues as many payments as it starts in this many ms, and at least the second number.
@@ -37,6 +39,8 @@ const DRAIN_CHECK_INTERVAL_MS: u64 = 1000;
 const UNENDORSED_SHARE: f32 = 0.75;
 /// The least window while one node or two hops explain the queues. A path that has become longer looks like such a queue.
 const MIN_LOCAL_WINDOW: f32 = 16.0;
+/// It also applies for this long after a prompt payment, which shows that the other receivers' queues are not general.
+const PROMPT_DURATION_MS: u64 = 2000;
 const WIDESPREAD_HOP_COUNT: usize = 3;
 const MAX_QUEUED_HOP_COUNT: usize = 8;
 
@@ -93,6 +97,8 @@ struct Lane {
     queued_hops: Vec<Hop>,
     /// A refusal or a queue at unrelated hops has shown that the congestion is real.
     is_overload_confirmed: bool,
+    /// `PROMPT_DURATION_MS` after the last prompt payment.
+    prompt_end: NodeTime,
 }
 
 #[derive(Default)]
@@ -107,8 +113,8 @@ pub(crate) struct SendWindow {
 }
 
 impl Lane {
-    fn has_room(&self, usual_delay: UsualDelay) -> bool {
-        let min_window = if self.is_overload_confirmed { 1.0 } else { MIN_LOCAL_WINDOW };
+    fn has_room(&self, now: NodeTime, usual_delay: UsualDelay) -> bool {
+        let min_window = if self.is_overload_confirmed && self.prompt_end <= now { 1.0 } else { MIN_LOCAL_WINDOW };
         let window = self.rate.compute_window(self.count_waiters(), usual_delay);
         self.rate.has_start_budget()
             && window.is_none_or(|window| (self.in_flight.len() + 1) as f32 <= window.max(min_window))
@@ -136,16 +142,16 @@ impl Lane {
         self.rate.record_start();
     }
 
-    /// Removes a payment that has been in flight for `MAX_COUNTED_AGE_MS`, and returns its receiver.
-    fn pop_stalled_payment(&mut self, now: NodeTime) -> Option<NodeId> {
+    /// Removes a payment that has started at least `age_ms` before `time`, and returns its receiver and its start time.
+    fn pop_older_payment(&mut self, time: NodeTime, age_ms: u64) -> Option<(NodeId, NodeTime)> {
         loop {
             let index = *self.start_order.front()?;
-            if self.in_flight.get(&index).is_some_and(|(_, start)| now.ms_since(*start) < MAX_COUNTED_AGE_MS) {
+            if self.in_flight.get(&index).is_some_and(|(_, start)| time.ms_since(*start) < age_ms) {
                 return None;
             }
             self.start_order.pop_front();
-            if let Some((receiver, _)) = self.in_flight.remove(&index) {
-                return Some(receiver);
+            if let Some(entry) = self.in_flight.remove(&index) {
+                return Some(entry);
             }
         }
     }
@@ -209,7 +215,7 @@ impl SendWindow {
         let lane_index = usize::from(self.is_slow_receiver(now, &request.receiver));
         let lane = &mut self.lanes[lane_index];
         if !self.waiters.contains_key(&index) {
-            if lane.count_waiters() == 0 && lane.has_room(self.usual_delay) {
+            if lane.count_waiters() == 0 && lane.has_room(now, self.usual_delay) {
                 lane.start_payment(now, index, request.receiver);
                 return WindowDecision::Start;
             }
@@ -237,20 +243,20 @@ impl SendWindow {
         if request.is_endorsed && !request.has_timeout {
             self.lanes[lane_index].record_loss(now, true);
         }
-        self.finish_payment(waits, index);
+        self.finish_payment(now, waits, index);
         WindowDecision::Fail
     }
 
     /// Frees the payment's entry in its window or its queue. Unless `record_settle` has preceded, it counts as a failure.
-    pub fn finish_payment(&mut self, waits: &mut WaitQueue, index: u64) {
+    pub fn finish_payment(&mut self, now: NodeTime, waits: &mut WaitQueue, index: u64) {
         if self.waiters.remove(&index).is_some() {
             self.lanes.iter_mut().flat_map(|lane| &mut lane.queues).for_each(|queue| _ = queue.remove(&index));
         } else if self.has_waiters() {
             waits.wake(Task::SendWindow);
         }
         for lane in &mut self.lanes {
-            if lane.in_flight.remove(&index).is_some() {
-                lane.rate.record_failure();
+            if let Some((_, start)) = lane.in_flight.remove(&index) {
+                lane.rate.record_failure(now.ms_since(start));
             }
         }
     }
@@ -260,7 +266,7 @@ impl SendWindow {
         self.set_time(now);
         self.expire_overflowing_waiters(now, waits);
         for lane_index in 0..self.lanes.len() {
-            while self.lanes[lane_index].has_room(self.usual_delay)
+            while self.lanes[lane_index].has_room(now, self.usual_delay)
                 && let Some(index) = self.lanes[lane_index].queues.iter_mut().rev().find_map(BTreeSet::pop_first)
             {
                 let WindowRequest { receiver, is_endorsed, .. } = self.waiters[&index].request;
@@ -285,12 +291,18 @@ impl SendWindow {
             self.usual_delay.record_delay(now, sample.delay_ms);
         }
         let entry = self.lanes.iter_mut().find_map(|lane| lane.in_flight.remove(&index));
-        let duration_ms = entry.filter(|_| !sample.is_retry).map(|(_, start)| now.ms_since(start));
         let lane = &mut self.lanes[lane_index];
-        lane.rate.record_settle(duration_ms, sample.delay_ms);
+        lane.rate.record_settle(entry.map(|(_, start)| now.ms_since(start)), sample.delay_ms, sample.is_retry);
         if sample.delay_ms > SLOW_DELAY_MS {
-            lane.record_queued_hop(sample.hop);
-        } else if !lane.rate.is_congested() {
+            return lane.record_queued_hop(sample.hop);
+        }
+        while let Some((_, start)) = entry.and_then(|(_, start)| lane.pop_older_payment(start, MAX_REORDERING_MS)) {
+            lane.rate.record_failure(now.ms_since(start));
+        }
+        if sample.delay_ms <= PROMPT_DELAY_MS {
+            lane.prompt_end = now.add_ms(PROMPT_DURATION_MS);
+        }
+        if !lane.rate.is_congested() {
             lane.queued_hops.clear();
             lane.is_overload_confirmed = false;
         }
@@ -347,7 +359,7 @@ impl SendWindow {
 
     fn set_time(&mut self, now: NodeTime) {
         for lane_index in 0..self.lanes.len() {
-            while let Some(receiver) = self.lanes[lane_index].pop_stalled_payment(now) {
+            while let Some((receiver, _)) = self.lanes[lane_index].pop_older_payment(now, MAX_COUNTED_AGE_MS) {
                 self.mark_slow_receiver(now, receiver);
             }
             let lane = &mut self.lanes[lane_index];
