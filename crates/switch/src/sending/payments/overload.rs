@@ -62,8 +62,11 @@ impl OutboundPayments {
 
     /// Returns whether the window lets the payment `index` start. Otherwise the payment waits or fails.
     pub fn enter_window(&mut self, context: &mut Context, lost_period: LostPeriod, index: u64) -> bool {
-        let record = self.history.get(index).filter(|record| record.attempt_count == 0);
-        let active = record.and_then(|record| record.active());
+        let Some(record) = self.history.get(index) else { return true };
+        let is_retry = record.attempt_count > 0;
+        let is_due = self.retry_times.get(&index).is_none_or(|time| *time <= context.now());
+        // A granted reservation continues its attempt.
+        let active = record.active().filter(|active| is_due && active.reservation_expiry.is_none());
         // A payment that waits for its first hop's backlog has passed the window.
         let active =
             active.filter(|active| active.is_windowed() && !active.has_attempt() && !active.has_awaited_backlog);
@@ -75,6 +78,7 @@ impl OutboundPayments {
             is_endorsed: active.terms.is_endorsed,
             max_wait_ms: timeout.map_or(MAX_WAIT_MS, |timeout| timeout.ms_since(now)),
             has_timeout: timeout.is_some(),
+            is_retry,
         };
         let decision = match self.withheld_failures.contains_key(&index) {
             true => WindowDecision::Wait,

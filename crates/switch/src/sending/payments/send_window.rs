@@ -63,6 +63,8 @@ pub(super) struct WindowRequest {
     pub max_wait_ms: u64,
     /// The payer has chosen `max_wait_ms`, and an overflow does not shorten it.
     pub has_timeout: bool,
+    /// It waits only in a congestion.
+    pub is_retry: bool,
 }
 
 /// What the fulfill of a settled payment has reported.
@@ -199,7 +201,7 @@ impl SendWindow {
         !is_full
     }
 
-    /// Decides whether the payment `index` may make its first attempt. If it waits, its task runs again when it may, or
+    /// Decides whether the payment `index` may make an attempt. If it waits, its task runs again when it may, or
     /// at its deadline.
     pub(super) fn admit_payment(
         &mut self,
@@ -215,6 +217,9 @@ impl SendWindow {
         let lane_index = usize::from(self.is_slow_receiver(now, &request.receiver));
         let lane = &mut self.lanes[lane_index];
         if !self.waiters.contains_key(&index) {
+            if request.is_retry && !lane.rate.is_congested() {
+                return WindowDecision::Start;
+            }
             if lane.count_waiters() == 0 && lane.has_room(now, self.usual_delay) {
                 lane.start_payment(now, index, request.receiver);
                 return WindowDecision::Start;
@@ -376,7 +381,8 @@ mod tests {
 
     /// Returns how many of 20 payments to `receiver` start at once.
     fn count_starts(window: &mut SendWindow, time_ms: u64, receiver: NodeId) -> usize {
-        let request = WindowRequest { receiver, is_endorsed: true, max_wait_ms: 10_000, has_timeout: false };
+        let request =
+            WindowRequest { receiver, is_endorsed: true, max_wait_ms: 10_000, has_timeout: false, is_retry: false };
         let first_index = 1000 * u64::from(receiver.0[0]);
         let mut admit = |index| window.admit_payment(NodeTime(time_ms), &mut WaitQueue::default(), index, request);
         (first_index..first_index + 20).filter(|index| admit(*index) == WindowDecision::Start).count()
