@@ -61,8 +61,9 @@ def get_test_executable(executable: Path) -> Path:
 
 
 def build_executable(executable: Path) -> None:
-    command = [os.environ.get("CARGO", "cargo"), "build", "--release", "--target-dir", "target", "-p", "sablewire-sim"]
-    command += ["--example", "campaign", "--test", "sim", "--message-format", "json-render-diagnostics"]
+    command = [os.environ.get("CARGO", "cargo"), "build", "--profile", "quick", "--target-dir", "target"]
+    command += ["-p", "sablewire-sim", "--example", "campaign", "--test", "sim"]
+    command += ["--message-format", "json-render-diagnostics"]
     paths = {"campaign": executable, "sim": get_test_executable(executable)}
     for line in subprocess.check_output(command, cwd=COPY).splitlines():
         if (message := json.loads(line)).get("executable"):
