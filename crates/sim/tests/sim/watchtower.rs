@@ -172,3 +172,25 @@ fn closer_cannot_replace_its_evidence_after_a_response() {
     submit_force_close(&mut world, B, evidence);
     assert_eq!(wait_for_gain(&mut world), Msat(3 * AMOUNT.0));
 }
+
+/// A has withdrawn all that the first three responses prove, so only the fourth raises its payout above 0.
+#[test]
+fn replacement_costs_no_fee_while_the_payout_is_clamped() {
+    let mut world = start_with_cheater();
+    let mut copies = pay_watched_node(&mut world, 3);
+    crate::splices::empty_channel(&mut world, A, AB);
+    copies.extend(pay_watched_node(&mut world, 1));
+    world.inject_fault(A, Kill, get_dispute_window_ms(&world) + 20_000);
+    let get_paid_fees =
+        |world: &World| world.get_ledger_state().get_account(world.plan.node_ids[A as usize]).fee_paid_msat;
+    let expected_fees = get_paid_fees(&world) + world.config.ledger.transaction_fee_msat;
+    close_with_initial_evidence(&mut world);
+    for responses in &copies {
+        submit_response(&mut world, C, &responses[&(A, AB)]);
+        world.run_for(500);
+    }
+    assert_eq!(get_paid_fees(&world), expected_fees);
+    wait_until(&mut world, |world| is_closed(world, AB) && is_synced(world, A));
+    world.run_for(1000);
+    assert_gain(&world, A, 4);
+}
