@@ -21,12 +21,13 @@ const RUN_FILE: &str = "run.json";
 const PROFILE_FILE: &str = "profile.json";
 const LEDGER_FILE: &str = "ledger.json";
 
-/// A file name and its comma-separated columns.
+/// A file name and its comma-separated columns. Earlier releases lack those with the suffix `?`.
 type Schema<'a> = (&'a str, &'a str);
 
 const RESULTS: Schema = (
     "results.csv",
-    "row_index,status,attempt_count,latency_ms,success_fee_msat,upfront_fee_msat,failure_reason,hop_count",
+    "row_index,status,attempt_count,latency_ms,success_fee_msat,upfront_fee_msat,failure_reason,hop_count,\
+     part_count?,forward_count?,route_error_msat?",
 );
 const INVOICES: Schema = ("invoices.csv", "row_index,status");
 const CHANNELS: Schema = (
@@ -67,13 +68,15 @@ pub fn write_run_with_rows(
     let get_alias = |node: NodeIndex| escape_formula(scenario.topology.get_alias(node));
 
     let create_writer = |(file_name, header): Schema| {
-        TableWriter::create(&directory.join(file_name), &header.split(',').collect::<Vec<_>>())
+        TableWriter::create(&directory.join(file_name), &header.replace('?', "").split(',').collect::<Vec<_>>())
     };
     let (mut results, mut invoices) = (create_writer(RESULTS)?, create_writer(INVOICES)?);
     rows.visit(|crate::Row { index, result, invoice, .. }| {
         let PaymentResult { status, attempt_count, latency_ms, success_fee_msat, upfront_fee_msat, hop_count, .. } =
             *result;
         let reason: Option<Cow<str>> = result.failure_reason.as_deref().map(escape_formula);
+        let routes =
+            result.routes.map(|sums| (Some(sums.part_count), Some(sums.forward_count), Some(sums.route_error_msat)));
         results.write_row((
             index,
             status,
@@ -83,6 +86,7 @@ pub fn write_run_with_rows(
             upfront_fee_msat,
             reason,
             hop_count,
+            routes.unwrap_or_default(),
         ));
         invoices.write_row((index, invoice));
     });
@@ -193,6 +197,10 @@ fn parse_count(text: &str) -> Result<u32, String> {
 }
 
 fn parse_result(row: &Row) -> Result<PaymentResult, FileError> {
+    let parse_routes = |part_count| -> Result<_, FileError> {
+        let forward_count = row.parse("forward_count", parse_count)?;
+        Ok(RouteSums { part_count, forward_count, route_error_msat: row.parse("route_error_msat", parse_msat)? })
+    };
     Ok(PaymentResult {
         status: row.parse("status", parse_variant)?,
         attempt_count: row.parse("attempt_count", parse_count)?,
@@ -201,6 +209,7 @@ fn parse_result(row: &Row) -> Result<PaymentResult, FileError> {
         upfront_fee_msat: row.parse("upfront_fee_msat", parse_msat)?,
         failure_reason: row.parse_optional("failure_reason", |text| Ok(text.to_owned()))?,
         hop_count: row.parse("hop_count", parse_count)?,
+        routes: row.parse_optional("part_count", parse_count)?.map(parse_routes).transpose()?,
     })
 }
 

@@ -3,7 +3,9 @@
 use std::borrow::Borrow;
 
 use sablewire_admission::PolicyKind;
-use sablewire_api::{ChannelState, ChannelView, InvoiceStatus, NodeInfo, PaymentStatus, PaymentView, Totals};
+use sablewire_api::{
+    ChannelState, ChannelView, InvoiceStatus, NodeInfo, PaymentRoute, PaymentStatus, PaymentView, Totals,
+};
 use sablewire_proto::{
     Msat, NodeId, Scid, Tick,
     ledger::{AccountRecord, ChannelRecord, ChannelStatus, TransactionCounts},
@@ -94,13 +96,49 @@ pub struct PaymentResult {
     pub failure_reason: Option<String>,
     /// Of the last attempt.
     pub hop_count: u32,
+    /// `None` unless it has settled, and in the records of release 0.4.0 and earlier.
+    pub routes: Option<RouteSums>,
+}
+
+/// The routes that a sender lists for a settled payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RouteSums {
+    pub part_count: u32,
+    /// Of all parts.
+    pub forward_count: u32,
+    /// How far the routes' amounts and their success fees are from those of the payment, together.
+    pub route_error_msat: Msat,
+}
+
+impl RouteSums {
+    fn from_view(view: &PaymentView) -> Self {
+        let measure_error = |expected: Msat, select: fn(&PaymentRoute) -> Msat| {
+            Msat(view.routes.iter().map(select).fold(Msat::ZERO, Msat::saturating_add).0.abs_diff(expected.0))
+        };
+        Self {
+            part_count: view.routes.len() as u32,
+            forward_count: view.routes.iter().map(|route| route.scids.len().saturating_sub(1) as u32).sum(),
+            route_error_msat: measure_error(view.amount_msat, |route| route.amount_msat)
+                .saturating_add(measure_error(view.success_fee_msat, |route| route.success_fee_msat)),
+        }
+    }
 }
 
 impl PaymentResult {
     pub fn from_view(view: &PaymentView, latency_ms: u64) -> Self {
         let PaymentView { status, attempt_count, success_fee_msat, upfront_fee_msat, hop_count, .. } = *view;
         let failure_reason = view.failure_reason.clone();
-        Self { status, attempt_count, latency_ms, success_fee_msat, upfront_fee_msat, failure_reason, hop_count }
+        let routes = (status == PaymentStatus::Settled).then(|| RouteSums::from_view(view));
+        Self {
+            status,
+            attempt_count,
+            latency_ms,
+            success_fee_msat,
+            upfront_fee_msat,
+            failure_reason,
+            hop_count,
+            routes,
+        }
     }
 
     /// A row that never started, for example because an endpoint was down.
@@ -123,6 +161,7 @@ impl PaymentResult {
             upfront_fee_msat: Msat::ZERO,
             failure_reason: None,
             hop_count: 0,
+            routes: None,
         }
     }
 

@@ -7,7 +7,7 @@ use sablewire_api::{InvoiceStatus, PaymentStatus};
 use sablewire_proto::Msat;
 use sablewire_scenario::Outcome;
 
-use super::{Context, Violations, widen};
+use super::{Context, Violations, parts::check_parts, widen};
 
 pub(super) fn check_atomicity(context: &Context, violations: &mut Violations) -> String {
     let (mut compared_count, mut settled_count) = (0, 0);
@@ -49,8 +49,9 @@ pub(super) fn check_atomicity(context: &Context, violations: &mut Violations) ->
     let paid_msat = context.flows.iter().map(|flows| flows.success_fee_msat).sum();
     let earned_msat = context.records.nodes.iter().map(|record| widen(record.totals.success_fee_earned_msat)).sum();
     context.check_fee_sums("success", paid_msat, earned_msat, violations);
+    let split_count = check_parts(context, violations);
     format!(
-        "sender and receiver compared on {compared_count} payments; {settled_count} settled for {paid_msat} msat of \
-         success fees, and nodes recorded {earned_msat} msat"
+        "sender and receiver compared on {compared_count} payments; {settled_count} settled, {split_count} of them in \
+         parts, for {paid_msat} msat of success fees, and nodes recorded {earned_msat} msat"
     )
 }

@@ -2,18 +2,20 @@
 
 use foldhash::{HashMap, HashSet};
 use sablewire_api::ChannelState;
-use sablewire_proto::{
-    Msat, NodeId, Scid,
-    ledger::{ChannelRecord, ChannelStatus},
-};
+use sablewire_proto::{Msat, NodeId, ledger::ChannelStatus};
 use sablewire_scenario::{INITIAL_ACCOUNT_BALANCE, NodeIndex};
 
-use super::{Context, Violations, widen};
+use super::{
+    Context, Violations,
+    splices::{check_splices, index_net_splices, sum_node_splices},
+    widen,
+};
 
 pub(super) fn check_conservation(context: &Context, violations: &mut Violations) -> String {
     check_completeness(context, violations);
     check_channels(context, violations);
     check_accounts(context, violations);
+    check_splices(context, violations);
     let exact_count = check_node_balances(context, violations);
     format!(
         "{} channel ends compared with their capacity, peer and ledger record; \
@@ -86,10 +88,8 @@ fn check_accounts(context: &Context, violations: &mut Violations) {
             }
         }
     }
-    for channel in &ledger.spliced_channels {
-        for (node_id, net_msat) in channel.nodes.into_iter().zip(compute_net_splices(channel)) {
-            *payouts_by_node.entry(node_id).or_default() -= net_msat;
-        }
+    for (node_id, net_msat) in sum_node_splices(context) {
+        *payouts_by_node.entry(node_id).or_default() -= net_msat;
     }
     for record in &context.records.nodes {
         let payout_msat = payouts_by_node.get(&record.node_id).copied().unwrap_or(0);
@@ -102,16 +102,6 @@ fn check_accounts(context: &Context, violations: &mut Violations) {
             format!("{node}: the ledger account holds {balance} msat, expected {expected_msat} from payouts, splices and fees")
         });
     }
-}
-
-/// Returns what each side has deposited since the channel opened, less what it has withdrawn.
-fn compute_net_splices(channel: &ChannelRecord) -> [i128; 2] {
-    [0, 1].map(|side| widen(channel.splices.deposited[side]) - widen(channel.splices.withdrawn[side]))
-}
-
-fn index_net_splices(context: &Context) -> HashMap<Scid, [i128; 2]> {
-    let channels = context.records.ledger.spliced_channels.iter();
-    channels.map(|channel| (channel.scid, compute_net_splices(channel))).collect()
 }
 
 fn get_net_late_settles(context: &Context, node_id: NodeId) -> i128 {

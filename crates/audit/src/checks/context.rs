@@ -166,12 +166,16 @@ impl<'a> Context<'a> {
         format!("channel {} at {}", end.scid, self.describe_node(end.node))
     }
 
-    /// Compares the fees of one kind that senders paid with those that nodes earned. Lost totals can only lower the
-    /// earned sum, and lost results can only lower the paid sum, so each loss waives one direction.
+    /// Compares a sum over the senders' results with one over the nodes' totals. Lost totals can only lower `node_sum`,
+    /// and lost results can only lower `row_sum`, so each loss waives one direction.
+    pub fn is_difference_explained(&self, row_sum: i128, node_sum: i128) -> bool {
+        (node_sum <= row_sum || self.count_unknown_rows() > 0)
+            && (node_sum >= row_sum || self.has_lost_history.contains(&true))
+    }
+
+    /// Compares the fees of one kind that senders paid with those that nodes earned.
     pub fn check_fee_sums(&self, kind: &str, paid_msat: i128, earned_msat: i128, violations: &mut Violations) {
-        let is_excess_explained = earned_msat <= paid_msat || self.count_unknown_rows() > 0;
-        let is_deficit_explained = earned_msat >= paid_msat || self.has_lost_history.contains(&true);
-        violations.require(is_excess_explained && is_deficit_explained, || {
+        violations.require(self.is_difference_explained(paid_msat, earned_msat), || {
             format!("senders paid {paid_msat} msat of {kind} fees, and nodes earned {earned_msat} msat")
         });
     }

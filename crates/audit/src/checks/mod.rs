@@ -5,8 +5,10 @@ mod availability;
 mod conservation;
 mod context;
 mod limits;
+mod parts;
 mod prepayments;
 mod resolution;
+mod splices;
 mod timeouts;
 mod upfront_fees;
 

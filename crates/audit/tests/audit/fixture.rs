@@ -17,6 +17,7 @@ pub fn build_run() -> (Scenario, RunRecords) {
         upfront_fee_msat: Msat(10),
         failure_reason: None,
         hop_count: 2,
+        routes: Some(RouteSums { part_count: 1, forward_count: 1, route_error_msat: Msat::ZERO }),
     };
     let expired =
         PaymentResult { attempt_count: 1, upfront_fee_msat: Msat(10), ..PaymentResult::not_started("expired", 6000) };
@@ -141,7 +142,12 @@ fn build_nodes() -> Vec<NodeRecord> {
             upfront_fee_paid_msat: Msat(20),
             ..count_htlcs(1, 2)
         },
-        Totals { success_fee_earned_msat: Msat(2000), upfront_fee_earned_msat: Msat(30), ..count_htlcs(3, 3) },
+        Totals {
+            success_fee_earned_msat: Msat(2000),
+            upfront_fee_earned_msat: Msat(30),
+            settled_forward_count: 2,
+            ..count_htlcs(3, 3)
+        },
         Totals { received_msat: Msat(20_000), upfront_fee_paid_msat: Msat(10), ..count_htlcs(2, 1) },
     ];
     let build_node = |(totals, node): (Totals, u8)| NodeRecord {

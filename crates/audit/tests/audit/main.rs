@@ -1,6 +1,7 @@
 //! Each case doctors the records of a correct run, and expects one particular check to notice.
 
 mod fixture;
+mod routes;
 
 use std::fs;
 
@@ -80,25 +81,45 @@ fn force_close_first_channel(records: &mut RunRecords) {
     });
 }
 
+/// Node a withdraws 700 msat from its channel.
+fn add_withdrawal(records: &mut RunRecords) {
+    records.channels[..2].iter_mut().for_each(|end| end.capacity_msat.0 -= 700);
+    records.channels[0].local_balance_msat.0 -= 700;
+    records.channels[1].remote_balance_msat.0 -= 700;
+    records.ledger.accounts[0].balance_msat.0 += 700;
+    records.ledger.transaction_counts.splice = 1;
+    records.ledger.spliced_channels.push(ChannelRecord {
+        scid: Scid(1),
+        nodes: [NodeId([0; 32]), NodeId([1; 32])],
+        deposits: [Msat(100_000); 2],
+        splices: SpliceTotals { count: 1, withdrawn: [Msat(700), Msat::ZERO], ..SpliceTotals::default() },
+        policies: [None; 2],
+        status: ChannelStatus::Open,
+    });
+}
+
 #[test]
-fn splice_must_change_the_capacity_the_balance_and_the_account() {
-    for omitted_change in [None, Some(0), Some(1), Some(2)] {
+fn promise_1_detects_wrong_splices() {
+    type RecordEdit = fn(&mut RunRecords);
+    let cases: [(Option<&str>, RecordEdit); 9] = [
+        (None, |_| {}),
+        (None, force_close_first_channel),
+        (Some("capacity_msat is 200000"), |records| records.channels[0].capacity_msat.0 += 700),
+        (Some("is not the capacity"), |records| records.channels[0].local_balance_msat.0 += 700),
+        (Some("the ledger account"), |records| records.ledger.accounts[0].balance_msat.0 -= 700),
+        (Some("the balance changed"), |records| records.ledger.spliced_channels[0].splices.withdrawn.reverse()),
+        (Some("the ledger applied 2"), |records| records.ledger.transaction_counts.splice = 2),
+        (Some("the channels have 0 splices"), |records| records.ledger.spliced_channels.clear()),
+        (Some("deposited 1 msat more"), |records| records.ledger.spliced_channels[0].splices.deposited[0].0 = 701),
+    ];
+    for (expected, edit) in cases {
         let audit = audit_edited_run(|_, records| {
-            let changes = [0, 1, 2].map(|index| if omitted_change == Some(index) { Msat::ZERO } else { Msat(700) });
-            records.channels[..2].iter_mut().for_each(|end| end.capacity_msat -= changes[0]);
-            records.channels[0].local_balance_msat -= changes[1];
-            records.channels[1].remote_balance_msat -= changes[1];
-            records.ledger.accounts[0].balance_msat += changes[2];
-            records.ledger.spliced_channels.push(ChannelRecord {
-                scid: Scid(1),
-                nodes: [NodeId([0; 32]), NodeId([1; 32])],
-                deposits: [Msat(100_000); 2],
-                splices: SpliceTotals { count: 1, withdrawn: [Msat(700), Msat::ZERO], ..SpliceTotals::default() },
-                policies: [None; 2],
-                status: ChannelStatus::Open,
-            });
+            add_withdrawal(records);
+            edit(records);
         });
-        assert_eq!(audit.promises[0].verdict == Verdict::Held, omitted_change.is_none(), "{audit}");
+        let violations = &audit.promises[0].violations;
+        let is_reported = |expected| violations.iter().any(|text| text.contains(expected));
+        assert!(expected.map_or(violations.is_empty(), is_reported), "expected {expected:?} in:\n{audit}");
     }
 }
 

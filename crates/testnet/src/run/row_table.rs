@@ -1,7 +1,7 @@
 //! The rows of one host, by column. In that form millions of them compress to about 10 bytes each.
 
 use sablewire_api::{InvoiceStatus, PaymentStatus};
-use sablewire_audit::PaymentResult;
+use sablewire_audit::{PaymentResult, RouteSums};
 use sablewire_proto::Msat;
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +30,7 @@ struct Outcome {
     status: PaymentStatus,
     attempt_count: u32,
     hop_count: u32,
+    routes: Option<RouteSums>,
     failure_reason: Option<String>,
 }
 
@@ -78,8 +79,9 @@ impl RowTable {
                 upfront_fee_msat,
                 failure_reason,
                 hop_count,
+                routes,
             } = result;
-            let outcome = Outcome { status, attempt_count, hop_count, failure_reason };
+            let outcome = Outcome { status, attempt_count, hop_count, routes, failure_reason };
             let outcome_index = outcome_indices.entry(outcome).or_insert_with_key(|outcome| {
                 table.outcomes.push(outcome.clone());
                 table.outcomes.len() - 1
@@ -98,7 +100,7 @@ impl RowTable {
         let mut row_index: usize = 0;
         let build_row = |(index, delta): (usize, &usize)| {
             row_index = row_index.checked_add(*delta)?;
-            let Outcome { status, attempt_count, hop_count, failure_reason } =
+            let Outcome { status, attempt_count, hop_count, routes, failure_reason } =
                 self.outcomes.get(*self.outcome_index.get(index)?)?.clone();
             let result = PaymentResult {
                 status,
@@ -108,6 +110,7 @@ impl RowTable {
                 upfront_fee_msat: *self.upfront_fee_msat.get(index)?,
                 failure_reason,
                 hop_count,
+                routes,
             };
             Some((row_index, result))
         };
