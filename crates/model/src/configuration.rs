@@ -71,6 +71,8 @@ pub(crate) struct Configuration {
     pub has_retry: bool,
     /// The two payments are the parts of one attempt.
     pub has_parts: bool,
+    /// No claim of the lost period has left before the rollback.
+    pub has_unsent_claims: bool,
     pub cheater: Option<usize>,
     pub crashing_nodes: Vec<usize>,
     pub max_close_count: usize,
@@ -160,6 +162,7 @@ impl Configuration {
             has_deadlines: false,
             has_retry: false,
             has_parts: false,
+            has_unsent_claims: false,
             cheater: None,
             crashing_nodes: Vec::new(),
             max_close_count: 0,
@@ -216,6 +219,11 @@ impl Configuration {
             hop.set_deadline(1);
         }
         Self { has_deadlines: true, has_parts: true, ..self }
+    }
+
+    /// A claim on its way delays every answer of the registry, and so hides what a restored node does without one.
+    pub fn with_unsent_claims(self) -> Self {
+        Self { has_unsent_claims: true, ..self }
     }
 
     /// Makes the two payments the legs of a swap. The first one's receiver sends the second, and learns the preimage
@@ -357,6 +365,7 @@ impl fmt::Display for Configuration {
             },
             self.has_retry.then(|| "retry".into()),
             self.has_parts.then(|| "parts".into()),
+            self.has_unsent_claims.then(|| "unsent claims".into()),
             self.cheater.map(|index| format!("cheater {}", get_node_name(index))),
             self.rollback.map(|(index, rollback)| {
                 let kind = if rollback == Rollback::Known { "known" } else { "hidden" };

@@ -71,15 +71,19 @@ pub(crate) fn list_full_checks() -> Vec<Box<dyn Check>> {
         create_parts("AB+AB").with_cheater('A'),
         create_parts("AB+AB").with_cheater('B'),
         create_parts("ABC+AC").with_rollback('A', Known),
+        create_parts("AB+AB").with_rollback('A', Hidden),
+        create_parts("AB+AB").with_rollback('A', Known).with_closes(1),
+    ];
+    // These nodes make claims, and the sender does not.
+    let rollbacks = [
         create_parts("ABC+AC").with_rollback('B', Known),
         create_parts("ABC+AC").with_rollback('B', Hidden),
         create_parts("ABC+AC").with_rollback('C', Known),
-        create_parts("AB+AB").with_rollback('A', Hidden),
         create_parts("AB+AB").with_rollback('B', Hidden),
-        create_parts("AB+AB").with_rollback('A', Known).with_closes(1),
         create_parts("AB+AB").with_rollback('B', Known).with_closes(1),
     ];
-    configurations.map(|configuration| check_payments(configuration, &[PAYMENT])).into()
+    let rollbacks = rollbacks.into_iter().flat_map(|rollback| [rollback.clone(), rollback.with_unsent_claims()]);
+    configurations.into_iter().chain(rollbacks).map(|configuration| check_payments(configuration, &[PAYMENT])).collect()
 }
 
 pub(crate) fn list_rules() -> Vec<(Rule, Configuration)> {
@@ -88,6 +92,9 @@ pub(crate) fn list_rules() -> Vec<(Rule, Configuration)> {
         (Rule::ReceiverAwaitsTotal, create_parts("AB+AB")),
         (Rule::SenderAwaitsEveryFulfill, create_parts("AB+AB")),
         (Rule::InvoiceAwaitsEveryPart, create_parts("AB+AB").with_rollback('A', Known).with_held_payments()),
-        (Rule::DoubtfulPartAwaitsDeadline, create_parts("ABC+AC").with_rollback('C', Known).with_held_payments()),
+        (
+            Rule::DoubtfulPartAwaitsDeadline,
+            create_parts("ABC+AC").with_rollback('C', Known).with_held_payments().with_unsent_claims(),
+        ),
     ]
 }

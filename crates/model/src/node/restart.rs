@@ -41,8 +41,7 @@ impl Node<'_> {
                 false => (PAYEE, self.state.payees[hop].link),
             };
             let channel = &mut self.state.channels[hop];
-            // A queued claim delays every answer, and would hide that parts need their own rule when none has left yet.
-            channel.has_foreign_claim |= take(&mut channel.has_queued_claim[side]) && !configuration.has_parts;
+            channel.has_foreign_claim |= take(&mut channel.has_queued_claim[side]) && !configuration.has_unsent_claims;
             // The ledger's channel list shows evidence that the lost period has submitted.
             is_stale |= channel.has_submitted[side] && !link.is_frozen();
         }
