@@ -22,7 +22,7 @@ def check_history(description: str, observations: list[JsonObject], may_reopen: 
     """Require that the status only advances, and a final view never changes, between non-overlapping requests."""
     for earlier, later in combinations(sorted(observations, key=lambda observation: observation["time"]), 2):
         before, after = earlier["response"], later["response"]
-        if not (before.get("invoice") and after.get("invoice")):  # A list omits the signed text of a finished invoice.
+        if earlier.get("is_listed") or later.get("is_listed"):  # A list omits the signed text of a finished invoice.
             before, after = ({**view, "invoice": None} for view in (before, after))
         rank = STATUS_RANKS[before["status"]]
         is_contradiction = STATUS_RANKS[after["status"]] < rank or (rank == FINAL_RANK and before != after)
@@ -41,7 +41,7 @@ def check_durability(record: Record) -> Iterator[str]:
             if checkpoint.time > intent["time"]:
                 payments.append(build_observation(checkpoint.time, checkpoint.get_payment(intent)))
                 invoice = checkpoint.invoices.get(intent["payment_hash"], {"status": "absent"})
-                invoices.append(build_observation(checkpoint.time, invoice))
+                invoices.append({**build_observation(checkpoint.time, invoice), "is_listed": True})
         loss_time = min(record.get_disk_fault_times(intent["route"][-1]), default=math.inf)
         yield from check_history(f"payment {intent['key']}", payments)
         invoices = [item for item in invoices if item["time"] < loss_time]
