@@ -138,6 +138,8 @@ pub(crate) struct Checker {
     payments_by_onion: foldhash::HashMap<OnionId, PaymentId>,
     /// The channel and the HTLC of every add that was sent to the receiver of an invoice, in any history.
     sent_last_hops: foldhash::HashMap<(NodeIndex, PaymentHash), Vec<(Scid, sablewire_proto::proof::Htlc)>>,
+    /// The channel and the HTLC of every add of a part that was sent, in any history.
+    sent_parts: Vec<(Scid, sablewire_proto::proof::Htlc)>,
     /// The HTLCs that ask their payee to forward, by expiry.
     deadlines: BTreeSet<(Tick, DirectionId, HtlcId)>,
     /// The HTLCs with a claim deadline, by the tick at which their payer must have decided them.

@@ -360,7 +360,8 @@ impl Checker {
             expected - actual
         );
         let settled_invoices = switch.list_invoices(0).filter(|view| view.status == InvoiceStatus::Settled);
-        let invoiced: Msat = settled_invoices.filter_map(|view| view.received_msat).sum();
+        let invoiced: Msat =
+            settled_invoices.map(|view| view.received_msat.unwrap_or_default().max(view.invoice.amount_msat)).sum();
         ensure!(
             totals.received_msat >= invoiced,
             "accounting",

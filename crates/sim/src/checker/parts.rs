@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use sablewire_api::PaymentStatus;
 use sablewire_proto::{LockHash, Msat};
 
-use super::{CheckResult, Checker, HtlcRecord, exceptions::Hop};
+use super::{CheckResult, Checker, HtlcRecord, PaymentId, exceptions::Hop};
 use crate::{Coverage, Situation, World};
 
 /// Returns the number of payments among `records`, in which the parts of one attempt count once.
@@ -37,7 +38,12 @@ impl Checker {
             let last_hops = hops.filter(|(_, record)| record.next_onion_id.is_none() && record.payment_hash.is_some());
             let delivered: Msat = last_hops.filter(|hop| hop.1.is_paid).map(|hop| hop.1.htlc.amount).sum();
             ensure!(
-                delivered == Msat::ZERO || delivered == amount || self.may_pay_other_amount(world, &first_hops),
+                delivered == Msat::ZERO
+                    || delivered == amount
+                    || (delivered < amount && self.may_have_lost_part(world, &first_hops))
+                    || !self.is_honest(direction.payer)
+                    || self.has_unrecorded_part(hash)
+                    || self.has_misled_part(world, &first_hops),
                 "every part or none",
                 "the parts of node {} with {hash:?} have delivered {delivered} of {amount} msat",
                 direction.payer
@@ -76,22 +82,38 @@ impl Checker {
         attempts
     }
 
-    /// The exceptions for the attempt of `first_hops`, from the limits in docs/protocol.md.
-    fn may_pay_other_amount(&self, world: &World, first_hops: &[Hop]) -> bool {
+    /// Returns whether the sender has lost its disk between two settles, which is a limit in docs/protocol.md. It must not have
+    /// reported the payment as settled.
+    fn may_have_lost_part(&self, world: &World, first_hops: &[Hop]) -> bool {
         let (direction, first) = first_hops[0];
-        let has_lost_settle =
-            !first.is_registered_in_time(world) && self.has_lost_writes(direction.payer, first.added_at_ms..=u64::MAX);
-        // The checker lacks the parts whose first hop was lost at both ends.
-        has_lost_settle || self.may_contradict_itself(direction.payer) || self.has_misled_part(world, first_hops)
+        let id = self.payments_by_onion[&first.onion_id];
+        let is_reported = world
+            .resolved_payments
+            .iter()
+            .any(|(_, sender, view)| view.status == PaymentStatus::Settled && PaymentId::new(*sender, view) == id);
+        let mut settle_times_ms = first_hops.iter().filter(|hop| hop.1.is_paid).map(|hop| hop.1.removed_at_ms);
+        !is_reported
+            && !first.is_registered_in_time(world)
+            && settle_times_ms
+                .any(|time_ms| self.has_lost_writes(direction.payer, time_ms.unwrap_or(first.added_at_ms)..=u64::MAX))
     }
 
-    /// Returns whether a part has an unreliable hop, a release from a hidden rollback, or a forwarder that may keep its amount.
+    /// Returns whether a part with `hash` has crossed a channel whose history the checker no longer follows.
+    fn has_unrecorded_part(&self, hash: LockHash) -> bool {
+        self.sent_parts.iter().any(|&(scid, htlc)| {
+            htlc.lock.hash == hash
+                && !self.is_reliable(scid)
+                && self.list_htlcs().all(|(direction, record)| (direction.scid, record.htlc) != (scid, htlc))
+        })
+    }
+
+    /// Returns whether a part has an unreliable hop, a release from a memory snapshot, or a forwarder that may keep its amount.
     fn has_misled_part(&self, world: &World, first_hops: &[Hop]) -> bool {
         first_hops.iter().flat_map(|hop| self.list_route(*hop)).any(|hop @ (_, record)| {
             !self.is_hop_reliable(hop)
                 || (record.next_scid.is_some_and(|scid| !self.is_reliable(scid))
                     && self.find_htlcs(record.next_onion_id).next().is_none())
-                || record.is_released_unknowingly
+                || record.is_released_from_snapshot
                 || (record.is_paid && record.next_onion_id.is_some() && self.may_keep_payment(world, hop))
         })
     }

@@ -173,6 +173,11 @@ impl Checker {
                     || self.sent_last_hops.get(&(node, payment_hash)).into_iter().flatten().any(|&(scid, htlc)| {
                         !self.is_reliable(scid) && records.iter().all(|hop| (hop.0.scid, hop.1.htlc) != (scid, htlc))
                     });
+                ensure!(
+                    view.status != InvoiceStatus::Settled || view.received_msat >= Some(view.invoice.amount_msat),
+                    "receiver's report",
+                    "node {node} reports {view:?} for less than its amount"
+                );
                 let paid_count = self.count_full_payments(&records, view.invoice.amount_msat);
                 // `check_parts` allows this only beside a cheater or after a data loss.
                 let is_paid_in_part = paid_count == 0 && records.iter().any(|(_, record)| record.is_paid);

@@ -50,14 +50,15 @@ impl Checker {
         let sequence = direction.get_sequence();
         // A cheater's switch goes back when it adopts a proof that the cheater forged. Any recorded proof must not.
         let is_forged = !is_honest && !direction.contains_header(header);
-        // It also drops the undelivered proofs that spend what the cheater has withdrawn.
-        let is_overdrawn = self.nodes[node as usize].overdrawn_scids.contains(&channel.scid)
-            && header.sequence >= direction.received_sequence;
-        // A forgery can make it stale, so that it drops the adds that its peer does not show.
-        let is_stale_cheater =
-            !self.is_honest(node) && (self.nodes[node as usize].stale_start_ms.is_some() || switch.get_info().is_stale);
+        // It also drops undelivered proofs: if they spend what the cheater has withdrawn, or if a forgery has made it stale.
+        let record = &self.nodes[node as usize];
+        let is_dropped_by_cheater = record.is_cheater
+            && header.sequence >= direction.received_sequence
+            && (record.overdrawn_scids.contains(&channel.scid)
+                || record.stale_start_ms.is_some()
+                || switch.get_info().is_stale);
         ensure!(
-            has_lost_data || is_forged || is_overdrawn || is_stale_cheater || header.sequence >= sequence,
+            has_lost_data || is_forged || is_dropped_by_cheater || header.sequence >= sequence,
             "durability",
             "node {node} went from proof {sequence} to {header:?}"
         );
@@ -364,6 +365,9 @@ impl Checker {
     pub fn record_inner_onions(&mut self, world: &World, envelope: &Envelope) {
         let Payload::Peer(PeerMessage::Update(update)) = &envelope.payload else { return };
         for (add, routing) in update.delta.adds.iter().zip(&update.routing) {
+            if add.htlc.lock.hash.is_part() {
+                self.sent_parts.push((update.delta.header.body.scid, add.htlc));
+            }
             if let Some(onion_id) = peel_next_onion_id(world, envelope.target, &add.htlc, &routing.onion) {
                 self.inner_onions.insert(onion_id);
             } else if let Some((payment_hash, false)) =
