@@ -36,7 +36,7 @@ The limit on a peer's unpaid amount counts only parts whose opening is revealed.
 ## What the model found
 
 - An invoice whose sender lost its disk between two settles is paid in part. It stays `accepted`, and is neither `settled` nor open to a second payer.
-- The counterexample for releasing a doubtful part early was hidden by the model's claims of other nodes, which the configurations with parts now omit.
+- The counterexample for releasing a doubtful part early was hidden by the model's claims of other nodes, which the configurations with `unsent claims` omit.
 
 ## Results
 
@@ -64,4 +64,4 @@ Parts added 0.3% to the instructions of a simulation in which every payment take
 - [Its tests](part-tests.md) list further gaps.
 - A sender that loses its disk between two settles does not pay the remaining parts. [The limits](../docs/protocol.md#limits) state it.
 - The model has two parts and no replacement of a part. The campaign has both.
-- When both ends of a channel lose their disks, the campaign's checker excuses a partly paid set. Two of 30,000 seeds needed that, and were not traced.
+- When both ends of a channel lose their disks, the campaign's checker excuses a partly paid set. Two of 30,000 seeds needed that. [Their traces](check-review.md) show whole payments.

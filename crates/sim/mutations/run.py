@@ -14,6 +14,8 @@ import shutil
 import subprocess
 import sys
 import tomllib
+from collections.abc import Generator
+from contextlib import closing
 from pathlib import Path
 
 DIRECTORY = Path(__file__).resolve().parent
@@ -70,26 +72,28 @@ def build_executable(executable: Path) -> None:
             shutil.copy(message["executable"], paths[message["target"]["name"]])
 
 
-def find_violation(executable: Path, name: str, first_seed: int, seed_count: int) -> str:
-    """Returns the campaign's first violation with mutation `name` enabled, or an empty string."""
+def list_violations(executable: Path, name: str, first_seed: int, seed_count: int) -> Generator[str, None, None]:
+    """Yields the campaign's violations with mutation `name` enabled. Closing the generator ends the campaign."""
     command = [str(executable.resolve()), str(first_seed), str(seed_count)]
     environment = os.environ | {"MUTATION": name}
     with subprocess.Popen(
         command, env=environment, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True
     ) as run:
         assert run.stdout is not None
-        violation = run.stdout.readline()
-        run.kill()
-    return violation
+        try:
+            yield from run.stdout
+        finally:
+            run.kill()
 
 
 def run_campaign(executable: Path, name: str, seed_count: int) -> str:
-    match = re.match(r"seed (\d+): ([^:]+)", find_violation(executable, name, 0, seed_count))
-    if not match:
-        return "NOT CAUGHT"
-    if find_violation(executable, "", int(match[1]), 1):
-        return f"INCONCLUSIVE: seed {match[1]} also fails without the bug"
-    return f"caught at {match[0]}"
+    """A seed that also fails without the bug does not count."""
+    with closing(list_violations(executable, name, 0, seed_count)) as violations:
+        for violation in violations:
+            match = re.match(r"seed (\d+): ([^:]+)", violation)
+            if match and not list(list_violations(executable, "", int(match[1]), 1)):
+                return f"caught at {match[0]}"
+    return "NOT CAUGHT"
 
 
 def run_test(executable: Path, name: str, test_name: str) -> str:

@@ -26,7 +26,7 @@ use sablewire_switch::Alert;
 use crate::support::*;
 
 /// Returns a signed update from A that adds `add_count` HTLCs of 1 msat, each with an upfront fee of 1 msat.
-fn forge_adds(world: &World, channel: &Channel, payment_hash: PaymentHash, add_count: usize) -> Update {
+pub fn forge_adds(world: &World, channel: &Channel, payment_hash: PaymentHash, add_count: usize) -> Update {
     let lock = HashLock { hash: LockHash::plain(payment_hash), expiry: Tick(1000) };
     let ids = (channel.outgoing.proof.header.body.next_htlc_id.0..).take(add_count);
     let adds = ids.map(|id| Add { htlc: Htlc { id: HtlcId(id), amount: Msat(1), lock }, upfront_fee: Msat(1) });

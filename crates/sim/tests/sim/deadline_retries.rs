@@ -1,9 +1,15 @@
 //! An invoice whose accepted HTLC has missed its claim deadline takes its sender's retry, and is paid once.
 
 use sablewire_api::{HoldAction::Settle, InvoiceStatus, PaymentOptions, PaymentStatus};
-use sablewire_proto::{invoice::Invoice, ledger::LedgerRequest, wire::PeerMessage};
+use sablewire_proto::{
+    AttemptSecret,
+    invoice::Invoice,
+    ledger::LedgerRequest,
+    lock::{ClaimDeadline, Opening},
+    wire::PeerMessage,
+};
 use sablewire_scenario::FaultAction::{Kill, Pause};
-use sablewire_sim::{LEDGER, Payload, Situation, World};
+use sablewire_sim::{LEDGER, Payload, Situation, World, campaign::cheater::register_openings};
 
 use crate::{
     deadlines::{pay_with_timeout, wait_for_result},
@@ -50,6 +56,32 @@ fn retry_replaces_a_fulfilled_htlc_that_its_payer_has_not_removed() {
     assert_eq!(get_invoice_status(&world, C, &invoice), InvoiceStatus::Settled);
     assert_eq!(get_channel(&world, C, BC).incoming.proof.htlcs.len(), 1);
     assert_paid_once(&mut world);
+}
+
+/// Its lost period may have accepted another retry.
+#[test]
+fn restored_invoice_takes_no_retry() {
+    let (mut world, invoice) = accept_attempt(0);
+    world.back_up_disk(C);
+    restore_disk(&mut world, C, Restore::Backup, 0);
+    miss_deadline(&mut world);
+    world.run_for(15_000);
+    assert_eq!(get_totals(&world, E).failed_forward_count.min(1), 1);
+    assert_ne!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Settled);
+    assert_promises(&mut world);
+}
+
+#[test]
+fn ledger_registers_no_opening_from_its_claim_deadline_on() {
+    for (lead_ticks, expected) in [(2, true), (1, false)] {
+        let mut world = start_line();
+        world.mark_cheater(C);
+        let deadline = world.get_ledger_state().tick().saturating_add(lead_ticks);
+        let opening = Opening::attempt(SWAP_PREIMAGE, AttemptSecret([1; 16]), ClaimDeadline::new(deadline));
+        register_openings(&mut world, C, [opening]);
+        world.run_for(1000);
+        assert_eq!(world.get_ledger_state().get_registration(&opening.compute_lock_hash()).is_some(), expected);
+    }
 }
 
 #[test]

@@ -204,3 +204,26 @@ fn time_ranges_of_invoices_equal_a_filter_across_files_restarts_and_clock_steps(
         }
     }
 }
+
+/// Each payment to E, which its peer cannot reach, renews the period in which the sender waits for its own slots.
+#[test]
+fn failures_towards_another_node_delay_a_payment_on_a_full_channel_by_at_most_ten_seconds() {
+    let mut scenario = build_scenario(&[[A, B], [B, C], [A, D], [D, E]]);
+    scenario.topology.channels[0].policies[0].max_htlc_count = 1;
+    let mut world = start_scenario(&scenario, |_| {});
+    send_held_payment(&mut world, &[A, B, C], 40_000);
+    let other_invoices = [(); 12].map(|()| create_invoice(&mut world, E, build_request(Settle, 0)));
+    let invoice = create_invoice(&mut world, C, build_request(Settle, 0));
+    world.partition_hosts(D, E, 20_000);
+    for (index, other_invoice) in other_invoices.iter().enumerate() {
+        pay_with_retries(&mut world, A, other_invoice).unwrap();
+        world.run_for(1000);
+        match index {
+            0 => drop(pay_with_retries(&mut world, A, &invoice).unwrap()),
+            5 => assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Pending),
+            _ => {}
+        }
+    }
+    assert_result(&world, A, invoice.payment_hash, PaymentStatus::Failed, "channel_congested");
+    assert_promises(&mut world);
+}

@@ -149,3 +149,24 @@ fn add_that_a_stale_peer_has_forwarded_is_not_dropped() {
         assert_forwarder_gains(world, &invoice);
     }
 }
+
+/// The channel of the delivered successor closes, or the restored forwarder restarts before or after its first session.
+#[test]
+fn restored_successor_is_not_paid_after_a_close_of_the_other_channel_or_a_restart() {
+    let interruptions = combine_cases([None, Some(B), Some(C)], [None, Some(0), Some(3), Some(500)]);
+    for ((closer, restart_delay_ms), restore) in
+        combine_cases(interruptions, [Restore::Backup, Restore::HiddenRollback])
+    {
+        let (mut world, invoice) = fork_successor();
+        if let Some(closer) = closer {
+            world.close_channel(closer, BC, true);
+            wait_until(&mut world, |world| !is_open(world, BC));
+        }
+        restore_fork(&mut world, restore, PARALLEL);
+        if let Some(delay_ms) = restart_delay_ms {
+            world.run_for(delay_ms);
+            world.inject_fault(B, Kill, 0);
+        }
+        assert_forwarder_gains(world, &invoice);
+    }
+}

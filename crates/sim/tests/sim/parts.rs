@@ -120,6 +120,46 @@ fn registration_pays_every_part_if_one_fulfill_is_withheld() {
 }
 
 #[test]
+fn payment_is_pending_until_every_settle_is_acknowledged() {
+    let mut world = start_diamond();
+    capture_messages(&mut world, |envelope| {
+        envelope.source == C && matches!(envelope.payload, Payload::Peer(PeerMessage::Ack { .. }))
+    });
+    let invoice = start_large_payment(&mut world, HoldAction::Settle, 0);
+    wait_until(&mut world, |world| get_invoice_status(world, D, &invoice) == InvoiceStatus::Settled);
+    world.run_for(100);
+    assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Pending);
+    reconnect_hosts(&mut world, A, C);
+    assert_paid_once(&mut world, &invoice, 1);
+}
+
+/// The lost period has replaced the part that B has refused, and the receiver has registered the lock.
+#[test]
+fn rolled_back_sender_does_not_pay_a_part_that_it_has_replaced() {
+    let mut scenario = build_scenario(&[&DIAMOND[..], &[[A, E], [E, D]]].concat());
+    // The first parts avoid E.
+    scenario.topology.channels[5].policies[0].base_fee_msat = Msat(3_000_000);
+    let mut world = start_scenario(&scenario, |_| {});
+    deplete_channel(&mut world, B);
+    world.inject_fault(B, FaultAction::Pause, 100);
+    world.set_interceptor(|_, envelope| {
+        envelope.source != C || !matches!(envelope.payload, Payload::Peer(PeerMessage::Fulfill { .. }))
+    });
+    let invoice = start_large_payment(&mut world, HoldAction::Settle, 0);
+    world.run_for(50);
+    world.back_up_disk(A);
+    wait_until(&mut world, |world| world.get_ledger_state().registrations().len() == 1);
+    world.partition_hosts(A, B, 10_000);
+    restore_disk(&mut world, A, Restore::HiddenRollback, 0);
+    [C, E].into_iter().for_each(|peer| world.partition_hosts(A, peer, 10_000));
+    world.run_for(9000);
+    assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Pending);
+    assert_promises(&mut world);
+    assert_eq!(get_invoice_status(&world, D, &invoice), InvoiceStatus::Settled);
+    assert_eq!(get_totals(&world, B).surplus_msat, Msat::ZERO);
+}
+
+#[test]
 fn part_at_a_silent_forwarder_is_followed_by_a_new_attempt() {
     let count_attempts = |silent_forwarder| {
         let mut world = start_network(&[&DIAMOND[..], &[[A, E], [E, D]]].concat(), |_| {});

@@ -2,7 +2,7 @@
 
 use sablewire_api::{HoldAction, PaymentStatus};
 use sablewire_proto::{
-    Msat,
+    MAX_AMOUNT, Msat,
     ledger::{LedgerRequest, Operation},
     proof::ChannelEvidence,
     wire::{PeerMessage, RefundRequest},
@@ -20,7 +20,7 @@ use crate::{splices::empty_channel, stale_closes::close_from_backup, support::*}
 
 /// A closes from its backup while the cheater B is away. B pays no late settle, and requests the largest refund with
 /// `evidence`.
-fn close_and_request_refund(world: &mut World, evidence: ChannelEvidence) {
+pub fn close_and_request_refund(world: &mut World, evidence: ChannelEvidence) {
     world.set_interceptor(|_, envelope| match &envelope.payload {
         Payload::Request(LedgerRequest::Submit(signed)) if envelope.source == B => {
             !matches!(signed.body.operation, Operation::SettleLate(_))
@@ -29,7 +29,7 @@ fn close_and_request_refund(world: &mut World, evidence: ChannelEvidence) {
     });
     close_from_backup(world, A, B, AB, Restore::Backup);
     world.run_for(2000);
-    let message = PeerMessage::RefundRequest(Box::new(RefundRequest { scid: AB, amount: DEPOSIT, evidence }));
+    let message = PeerMessage::RefundRequest(Box::new(RefundRequest { scid: AB, amount: MAX_AMOUNT, evidence }));
     let peer = world.plan.node_ids[B as usize];
     world.execute_command(A, move |switch| switch.handle_peer_message(switch.codec().verify(peer, message).unwrap()));
     world.run_for(10_000);

@@ -13,7 +13,7 @@ use sablewire_sim::{
     campaign::cheater::{submit_force_close, submit_operation},
 };
 
-use crate::support::*;
+use crate::{data_loss_claims::forge_adds, support::*};
 
 fn start_splice(world: &mut World, node: NodeIndex, scid: Scid, amount: Msat, is_withdrawal: bool) -> u64 {
     let (nonce, splice) = (world.now_ms(), Splice { scid, amount, is_withdrawal });
@@ -212,5 +212,43 @@ fn node_without_the_ledger_reconnects_a_spliced_channel() {
     assert_eq!(pay_amount(&mut world, AMOUNT), PaymentStatus::Failed);
     world.run_for(10_000);
     assert_eq!(pay_amount(&mut world, AMOUNT), PaymentStatus::Settled);
+    assert_promises(&mut world);
+}
+
+#[test]
+fn peer_takes_no_proof_that_spends_a_consented_withdrawal() {
+    for (amount, expected) in [(DEPOSIT - Msat(2), true), (DEPOSIT - Msat(1), false)] {
+        let mut world = start_network(&[[A, B]], |config| config.is_checked = false);
+        world.run_for(100);
+        let (nonce, splice) = (1, Splice { scid: AB, amount, is_withdrawal: true });
+        capture_messages(&mut world, |envelope| {
+            matches!(&envelope.payload, Payload::Request(LedgerRequest::Submit(signed))
+                if matches!(signed.body.operation, Operation::Withdraw(_)))
+        });
+        world.execute_command(A, |switch| switch.splice_channel(nonce, splice).unwrap());
+        world.run_for(10);
+        // The add and its upfront fee are 1 msat each.
+        let update = forge_adds(&world, &get_channel(&world, A, AB), SWAP_PREIMAGE.compute_hash(), 1);
+        world.inject_payload(A, B, Payload::Peer(PeerMessage::Update(Box::new(update))));
+        assert_eq!(world.run_until(10, |world| get_channel(world, B, AB).incoming.sequence() == 1), expected);
+    }
+}
+
+/// The process resumes with a request that its lost period has completed. The checker compares each receipt with the ledger.
+#[test]
+fn resumed_withdrawer_does_not_reject_an_applied_withdrawal() {
+    let mut world = start_network(&[[A, B]], |config| config.snapshot_nodes = vec![A]);
+    world.run_for(100);
+    world.inject_fault(B, FaultAction::Pause, 50);
+    let (nonce, splice) = (1, Splice { scid: AB, amount: AMOUNT, is_withdrawal: true });
+    world.expect_splice(A, nonce, splice);
+    world.execute_logged_command(world.get_primary(A), move |switch| switch.splice_channel(nonce, splice).unwrap());
+    world.run_for(10);
+    let backup_index = world.back_up_disk(A);
+    wait_until(&mut world, |world| is_applied(world, A, nonce));
+    world.discard_disk_tokens(A);
+    world.resume_from_backup(A, backup_index, 0);
+    assert_eq!(world.coverage.get_count(sablewire_sim::Situation::MemorySnapshot), 1);
+    world.run_for(15_000);
     assert_promises(&mut world);
 }
