@@ -50,10 +50,10 @@ impl Checker {
         let sequence = direction.get_sequence();
         // A cheater's switch goes back when it adopts a proof that the cheater forged. Any recorded proof must not.
         let is_forged = !is_honest && !direction.contains_header(header);
-        // It also drops undelivered proofs: if they spend what the cheater has withdrawn, or if a forgery has made it stale.
+        // It also drops proofs that its payee lacks, if they spend what the cheater has withdrawn or a forgery has made it stale.
         let record = &self.nodes[node as usize];
         let is_dropped_by_cheater = record.is_cheater
-            && header.sequence >= direction.received_sequence
+            && (header.sequence >= direction.received_sequence || self.has_lost_data(direction.payee))
             && (record.overdrawn_scids.contains(&channel.scid)
                 || record.stale_start_ms.is_some()
                 || switch.get_info().is_stale);
