@@ -80,6 +80,8 @@ def generate_history_mutations(record: Record) -> Iterator[Mutation]:
     yield Mutation("free_timeouts", "is closing", [checkpoint.channels["hub1", "hub2"]], "state", "closing")
     yield Mutation("durability", f"payment {hold['key']}", [payment], "status", "failed")
     yield Mutation("durability", "invoice of", [invoice], "status", "open")
+    cancellations = (request for request in record.successful_requests if request["path"].endswith("/cancel"))
+    yield Mutation("durability", "invoice of", [request["response"] for request in cancellations], "invoice", None)
     yield build_increment("idempotency", "several", repeated_response, "index")
     yield build_increment("idempotency", "another invoice", repeated_response, "amount_msat")
     checkpoint = record.checkpoints["disk_faults"]

@@ -117,7 +117,9 @@ impl Api {
         let call = self.driver.call(move |driver| {
             driver.switch.settle_invoice(&payment_hash, request.preimage).map_err(|error| convert_error(driver, error))
         });
-        call.await
+        let mut invoice = call.await?;
+        self.add_text(&mut invoice)?;
+        Ok(invoice)
     }
 
     pub(super) async fn cancel_invoice(&self, payment_hash: PaymentHash) -> ApiResult<InvoiceView> {
@@ -128,17 +130,19 @@ impl Api {
         };
         // Each repeat also fails if the outgoing leg of a swap or a registration has fulfilled the invoice meanwhile.
         let mut invoice: Option<InvoiceView> = None;
-        loop {
+        let mut invoice = loop {
             let result = match self.driver.call(cancel).await {
                 Ok(view) if view.status != InvoiceStatus::Cancelled => Ok(invoice.insert(view).clone()),
                 // A node that has just started has no lease yet.
                 Err(error) if error.code == ErrorCode::Unavailable => invoice.clone().ok_or(error),
-                result => return result,
+                result => break result,
             };
             if Instant::now() >= deadline {
-                return result;
+                break result;
             }
             sleep(CANCELLATION_POLL_INTERVAL).await;
-        }
+        }?;
+        self.add_text(&mut invoice)?;
+        Ok(invoice)
     }
 }

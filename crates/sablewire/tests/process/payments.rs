@@ -219,3 +219,14 @@ fn invoice_fields_without_lock_kind_are_refused() {
     let (status, body) = sender.send_request(&token, "POST", "/v1/payments", &json!({"invoice": fields}).to_string());
     assert!(status == 400 && body.contains("missing field `lock_kind`"), "{status}: {body}");
 }
+
+#[test]
+fn settle_and_cancel_return_the_text_of_their_invoice() {
+    let network = Network::start();
+    for action in ["settle", "cancel"] {
+        let path = format!("/v1/invoices/{}", network.start_held_payment(1000));
+        let expected_text = network.carol.get(&path)["invoice"].clone();
+        assert!(expected_text.is_string());
+        assert_eq!(network.carol.post(&format!("{path}/{action}"), json!({}))["invoice"], expected_text, "{action}");
+    }
+}
