@@ -28,6 +28,8 @@ The tests were paired by name: of 1,202, 81 had a changed body and 7 were gone.
 | The generator's full disk and replayed onions; the witness vouches from the first write | | As strict. The last matches the real witness |
 | A decoded message is a prefix of its bytes | | Looser by design, for appended fields |
 
+With these changes, seeds 9,200,000,000 to 9,200,029,999 pass.
+
 ### Other checks
 
 | change | verdict |
@@ -60,7 +62,7 @@ The tests were paired by name: of 1,202, 81 had a changed body and 7 were gone.
 ## The audit
 
 Fee sums miss a forwarder that charges nothing, so `results.csv` now has each settled row's parts and forwards, and nodes must have settled exactly those. That costs one more pass over the rows, and no memory for each.
-Each new condition fails on a doctored record. The audit stayed clean on eight simulated runs of four presets, two of them with 80 and 87 payments in parts, and on `one-way-traffic` with real processes.
+Each new condition fails on a doctored record. The audit stayed clean on eight simulated runs of four presets, two of them with 80 and 87 payments in parts, and on `one-way-traffic` and `random-faults` with real processes.
 It still bounds no fee of a route that the sender has chosen, since the records lack its channels.
 
 ## Planted bugs
@@ -71,7 +73,8 @@ It still bounds no fee of a route that the sender has chosen, since the records 
 | 32 new ones, in deadlines, parts, splices and prepayments | 13 by the campaign or their named test, and 9 by other tests | 32 |
 
 - The campaign no longer catches `missed-grant-ignored` in 100,000 seeds, and `stale-node-trusts-registration` only at seed 99,332. Both now name a test.
-- It caught none of the eight bugs in parts within 10,000 seeds. Few of its schedules restore a node during a payment in parts, so `part_restores` does only that. Its first 4,000 seeds passed, and they catch four of those bugs.
+- The test that `settled-before-acknowledgement` named stopped catching it during the review, for a reason that was not traced. The campaign and nine other tests catch it, so it names none.
+- The campaign caught none of the eight bugs in parts within 10,000 seeds. Few of its schedules restore a node during a payment in parts, so `part_restores` does only that. Its first 4,000 seeds passed, and they catch four of those bugs.
 - One of the ten uncaught bugs changed no promise: it delayed a forwarder's own registration. An ignored claim window replaced it.
 
 ## Fixes that only their authors had tested
