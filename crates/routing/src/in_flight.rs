@@ -19,7 +19,7 @@ const EXHAUSTED_PENALTY: f32 = 32.0;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Load {
-    htlc_count: u32,
+    pub htlc_count: u32,
     pub amount: Msat,
     max_htlc_count: u16,
     max_in_flight: Msat,

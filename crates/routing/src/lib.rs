@@ -26,6 +26,7 @@ mod router;
 mod scorer;
 mod search;
 mod search_job;
+mod slot_queues;
 
 pub use deferral::SearchLog;
 pub use graph::{Graph, GraphOrigin};
@@ -38,3 +39,4 @@ pub use query::{AttemptKind, ExpiryLimits, Limit, RouteQuery};
 pub use route::{HtlcTerms, RouteHop};
 pub use router::{Router, SearchCounts};
 pub use search_job::{FirstHop, RouterCopy};
+pub use slot_queues::BusyChannel;

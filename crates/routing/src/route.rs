@@ -4,6 +4,7 @@ use sablewire_proto::{MAX_EXPIRY_TICKS, Msat, NodeId, OnionKey, Scid, graph::Cha
 
 use crate::{
     graph::{Edge, find_edge_index},
+    knowledge::Hop,
     overlay::GraphOverlay,
     query::{Limit, RouteQuery},
 };
@@ -80,6 +81,12 @@ pub(crate) fn trace_route<'a>(
         path.push((&adjacency.edges[index], payer));
     }
     Some((std::iter::once(source).chain(path.iter().map(|(_, payee)| *payee)).collect(), path))
+}
+
+/// As `trace_route`, for the tables of the router's knowledge.
+pub(crate) fn trace_hops(graph: &GraphOverlay, source: &NodeId, route: &[RouteHop]) -> Option<Vec<Hop>> {
+    let (nodes, _) = trace_route(graph, graph.find_node_index(source)?, route)?;
+    Some(nodes.windows(2).zip(route).map(|(pair, hop)| ((pair[0], pair[1]), hop.scid)).collect())
 }
 
 /// Prices a path that is not empty. The error is the first limit that it violates.

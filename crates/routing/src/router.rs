@@ -18,6 +18,7 @@ use crate::{
     scorer::EdgeScorer,
     search::{ExactSearchUse, search_route},
     search_job::CopyCache,
+    slot_queues::SlotQueues,
 };
 
 pub struct Router {
@@ -28,6 +29,7 @@ pub struct Router {
     pub(crate) search_log: Option<SearchLog>,
     pub(crate) copy_cache: CopyCache,
     search_counts: SearchCounts,
+    pub(crate) slot_queues: SlotQueues,
 }
 
 /// The searches that a router has run or deferred.
@@ -49,8 +51,8 @@ impl Router {
     }
 
     fn with_knowledge(graph: GraphOverlay, knowledge: Knowledge) -> Self {
-        let (cache, probe_budget, search_log, copy_cache, search_counts) = Default::default();
-        Self { graph, knowledge, cache, probe_budget, search_log, copy_cache, search_counts }
+        let (cache, probe_budget, search_log, copy_cache, search_counts, slot_queues) = Default::default();
+        Self { graph, knowledge, cache, probe_budget, search_log, copy_cache, search_counts, slot_queues }
     }
 
     /// Continues with `graph`, and keeps what attempts have shown about the nodes that it has.

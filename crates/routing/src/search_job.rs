@@ -10,7 +10,7 @@ use crate::{
     knowledge::Knowledge,
     overlay::GraphOverlay,
     parts::plan_parts,
-    route::trace_route,
+    route::trace_hops,
     router::Router,
     scorer::EdgeScorer,
     search::{ExactSearchUse, search_route},
@@ -86,11 +86,8 @@ impl RouterCopy {
                 continue;
             };
             if let (true, SearchResult::Route(Ok(found))) = (spreads_routes, &result)
-                && let Some(source) = self.graph.find_node_index(&request.query.source)
-                && let Some((nodes, _)) = trace_route(&self.graph, source, &found.route)
+                && let Some(hops) = trace_hops(&self.graph, &request.query.source, &found.route)
             {
-                let pairs = nodes.iter().copied().zip(nodes[1..].iter().copied());
-                let hops = pairs.zip(found.route.iter().map(|hop| hop.scid)).collect();
                 let amount = found.route[0].htlc.amount;
                 knowledge.to_mut().in_flight.insert_attempt(&self.graph, self.created_at, id, hops, amount);
             }

@@ -5,7 +5,7 @@ use sablewire_proto::{NodeId, Tick, Timestamp, wire::PeerMessage};
 use crate::{
     Switch,
     ledger::ExitReason,
-    runtime::{Output, Sequence, Time},
+    runtime::{Output, Sequence, Task, Time},
     storage::State,
 };
 
@@ -67,6 +67,7 @@ impl Switch {
         while let Some(key) = self.state.own_settles.pop_durable_key(&self.context.outbox) {
             self.advance_outgoing(key);
         }
+        self.router.release_slot_waiters(|index| self.context.waits.wake(Task::Payment { index }));
         self.run_ready_tasks();
         self.state.links.flush_delayed_removals(&self.context, self.context.outbox.is_commit_required());
         while let Some(scid) = self.state.links.pop_urgent() {

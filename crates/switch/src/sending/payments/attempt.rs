@@ -30,6 +30,10 @@ pub(super) enum Step {
     Split(Vec<Vec<RouteHop>>),
     /// The router has deferred a search to a job.
     AwaitSearch,
+    /// The router has queued the payment for a slot.
+    AwaitSlot {
+        delay_ms: u64,
+    },
     RefreshGraph,
     /// The only route is about to become usable.
     Delay {

@@ -16,6 +16,7 @@ mod route;
 mod route_history;
 mod send_rate;
 mod send_window;
+mod slots;
 mod slow_peers;
 mod split;
 mod vouchers;
@@ -266,6 +267,9 @@ impl OutboundPayments {
             }
         };
         let result = result.and_then(|mut route| {
+            if let Some(step) = self.queue_for_slot(context, router, index, &route) {
+                return Err(step);
+            }
             let route_ms = self.route_delays.estimate_duration_ms(context.now(), links, &route);
             let may_detour = !self.window.is_overload_widespread();
             let payment_id = self.payment_ids.derive_id(context, index);
@@ -600,6 +604,7 @@ impl OutboundPayments {
         match step {
             Step::Attempt => context.waits.wake(Task::Payment { index }),
             Step::AwaitSearch => {}
+            Step::AwaitSlot { delay_ms } => context.schedule_after(Task::Payment { index }, delay_ms),
             Step::Split(routes) => active.parts.planned_routes = routes,
             Step::Delay { delay_ms } => self.delay_payment(context, index, delay_ms),
             Step::RetryLater { delay_ms } => {

@@ -24,7 +24,7 @@ const MAX_DOUBLING_COUNT: u32 = 4;
 /// So many recent payments in flight can fill a channel's slots by themselves.
 pub(super) const MIN_BURST_COUNT: usize = 128;
 /// An older payment waits for a slot only once the requests have slowed down. Otherwise all would wait in an overload.
-const BURST_DURATION_MS: u64 = 2000;
+pub(super) const BURST_DURATION_MS: u64 = 2000;
 /// Each refusal by a forwarder costs an upfront fee.
 const MAX_BURST_ATTEMPT_COUNT: u32 = 4;
 
