@@ -1,6 +1,8 @@
 //! The deadline of each task. Tasks with consecutive numbers share an entry, so a batch of them has few cache misses.
 
-use super::{Deadline, Task};
+use std::collections::BTreeSet;
+
+use super::{Deadline, NodeTime, Task};
 use crate::forwarding::HtlcRef;
 
 const GROUP_LENGTH: u64 = 8;
@@ -9,6 +11,8 @@ const GROUP_LENGTH: u64 = 8;
 pub(super) struct DeadlineMap {
     /// By the first task of each group.
     groups: foldhash::HashMap<Task, [Option<Deadline>; GROUP_LENGTH as usize]>,
+    /// Each group, once for each of its deadlines that are times. A batch of tasks has the same one.
+    groups_by_time: BTreeSet<(NodeTime, Task)>,
     task_count: usize,
 }
 
@@ -35,9 +39,19 @@ impl DeadlineMap {
         self.task_count
     }
 
+    /// Returns the previous deadline.
     pub fn insert(&mut self, task: Task, deadline: Deadline) -> Option<Deadline> {
         let (first_task, index) = find_group(task);
-        let previous = self.groups.entry(first_task).or_default()[index].replace(deadline);
+        let group = self.groups.entry(first_task).or_default();
+        if let Deadline::Time(time) = deadline
+            && !group.contains(&Some(deadline))
+        {
+            self.groups_by_time.insert((time, first_task));
+        }
+        let previous = group[index].replace(deadline);
+        if let Some(Deadline::Time(time)) = previous.filter(|_| !group.contains(&previous)) {
+            self.groups_by_time.remove(&(time, first_task));
+        }
         self.task_count += usize::from(previous.is_none());
         previous
     }
@@ -47,10 +61,29 @@ impl DeadlineMap {
         let group = self.groups.get_mut(&first_task)?;
         let previous = group[index].take()?;
         self.task_count -= 1;
+        if let Deadline::Time(time) = previous
+            && !group.contains(&Some(previous))
+        {
+            self.groups_by_time.remove(&(time, first_task));
+        }
         if group.iter().all(Option::is_none) {
             self.groups.remove(&first_task);
         }
         Some(previous)
+    }
+
+    /// Of the deadlines that are times.
+    pub fn get_first_time(&self) -> Option<NodeTime> {
+        self.groups_by_time.first().map(|(time, _)| *time)
+    }
+
+    /// Removes the least of the tasks with the first time, if that is at most `now`.
+    pub fn pop_due_task(&mut self, now: NodeTime) -> Option<Task> {
+        let &(time, mut task) = self.groups_by_time.first().filter(|(time, _)| *time <= now)?;
+        let index = self.groups[&task].iter().position(|deadline| *deadline == Some(Deadline::Time(time)));
+        find_number(&mut task).into_iter().for_each(|number| *number += index.expect("the group has that time") as u64);
+        self.remove(task);
+        Some(task)
     }
 
     /// The order is random.

@@ -1,7 +1,7 @@
 //! The only way to wait. A task examines the current state and does what it requires, so running one again is harmless.
 //! Nothing here is stored: a start runs every task once.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
 use sablewire_proto::{Scid, Tick};
 
@@ -45,7 +45,6 @@ const MAX_SMALL_MAP_LENGTH: usize = 48;
 pub(crate) struct WaitQueue {
     ready: VecDeque<Task>,
     deadlines: DeadlineMap,
-    by_time: BTreeSet<(NodeTime, Task)>,
     /// The deadlines that are ticks have no index. Nearly all are cancelled, and a scan happens once in a tick at most.
     tick_deadline_count: usize,
     /// None of them is earlier. It is exact unless `deadlines` is large.
@@ -64,28 +63,24 @@ impl WaitQueue {
     pub fn schedule(&mut self, task: Task, deadline: Deadline) {
         match self.deadlines.insert(task, deadline) {
             Some(previous) if previous == deadline => return,
-            Some(previous) => self.remove_from_index(task, previous),
+            Some(previous) => self.count_removal(previous),
             None => self.max_deadline_count = self.max_deadline_count.max(self.deadlines.len()),
         }
-        match deadline {
-            Deadline::Time(time) => _ = self.by_time.insert((time, task)),
-            Deadline::Tick(tick) => {
-                self.tick_deadline_count += 1;
-                self.first_tick = Some(self.first_tick.map_or(tick, |first_tick| first_tick.min(tick)));
-            }
+        if let Deadline::Tick(tick) = deadline {
+            self.tick_deadline_count += 1;
+            self.first_tick = Some(self.first_tick.map_or(tick, |first_tick| first_tick.min(tick)));
         }
     }
 
     pub fn cancel(&mut self, task: Task) {
         if let Some(deadline) = self.deadlines.remove(task) {
-            self.remove_from_index(task, deadline);
+            self.count_removal(deadline);
         }
     }
 
     /// `tick` is `None` while the ledger is unreachable.
     pub fn wake_due_tasks(&mut self, now: NodeTime, tick: Option<Tick>) {
-        while let Some(&(_, task)) = self.by_time.first().filter(|(time, _)| *time <= now) {
-            self.cancel(task);
+        while let Some(task) = self.deadlines.pop_due_task(now) {
             self.wake(task);
         }
         if let Some(tick) = tick
@@ -109,7 +104,7 @@ impl WaitQueue {
     }
 
     pub fn first_time(&self) -> Option<NodeTime> {
-        self.by_time.first().map(|(time, _)| *time)
+        self.deadlines.get_first_time()
     }
 
     /// No deadline is an earlier tick.
@@ -117,17 +112,13 @@ impl WaitQueue {
         self.first_tick
     }
 
-    fn remove_from_index(&mut self, task: Task, deadline: Deadline) {
-        match deadline {
-            Deadline::Time(time) => _ = self.by_time.remove(&(time, task)),
-            Deadline::Tick(tick) => {
-                self.tick_deadline_count -= 1;
-                if self.tick_deadline_count == 0 {
-                    self.first_tick = None;
-                } else if self.first_tick == Some(tick) && self.max_deadline_count <= MAX_SMALL_MAP_LENGTH {
-                    self.update_first_tick();
-                }
-            }
+    fn count_removal(&mut self, deadline: Deadline) {
+        let Deadline::Tick(tick) = deadline else { return };
+        self.tick_deadline_count -= 1;
+        if self.tick_deadline_count == 0 {
+            self.first_tick = None;
+        } else if self.first_tick == Some(tick) && self.max_deadline_count <= MAX_SMALL_MAP_LENGTH {
+            self.update_first_tick();
         }
     }
 
@@ -145,7 +136,7 @@ impl WaitQueue {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
+    use std::collections::{BTreeMap, BTreeSet};
 
     use rand::{Rng, SeedableRng};
     use rand_chacha::ChaCha8Rng;
@@ -180,6 +171,28 @@ mod tests {
                 assert!(std::iter::from_fn(|| waits.pop_ready()).eq(due_tasks.into_iter().map(|(_, task)| task)));
                 assert!(waits.first_tick().is_none_or(|first_tick| first_tick > tick), "step {step}");
             }
+        }
+    }
+
+    #[test]
+    fn tasks_with_times_wake_in_the_order_of_time_and_task() {
+        let (mut rng, mut waits, mut times) = (ChaCha8Rng::seed_from_u64(1), WaitQueue::default(), BTreeMap::new());
+        for step in 0..20_000 {
+            let (task, now) = (Task::Payment { index: rng.random_range(0..40) }, NodeTime(step / 30));
+            times.remove(&task);
+            match rng.random_range(0..5) {
+                0 => waits.cancel(task),
+                1 => waits.schedule(task, Deadline::Tick(Tick(1))),
+                _ => {
+                    times.insert(task, now.add_ms(rng.random_range(0..4)));
+                    waits.schedule(task, Deadline::Time(times[&task]));
+                }
+            }
+            assert_eq!(waits.first_time(), times.values().min().copied(), "step {step}");
+            waits.wake_due_tasks(now, None);
+            let due_tasks =
+                BTreeSet::from_iter(times.extract_if(.., |_, time| *time <= now).map(|(task, time)| (time, task)));
+            assert!(std::iter::from_fn(|| waits.pop_ready()).eq(due_tasks.into_iter().map(|(_, task)| task)));
         }
     }
 }
