@@ -4,8 +4,10 @@
 /// that threshold to the largest buffer that was ever freed, after which snapshots and merges fragment the heap and keep growing it.
 ///
 /// A busy node enables the reuse, because each of its cycles would fault in megabytes, and interrupt its other threads to unmap them.
+/// Small blocks then go to the depot.
 #[cfg(target_env = "gnu")]
 pub fn set_buffer_reuse(is_enabled: bool) {
+    crate::depot::reset_depot(is_enabled);
     let (mmap_threshold_bytes, trim_threshold_bytes) =
         if is_enabled { (4 << 20, 16 << 20) } else { (128 << 10, 128 << 10) };
     // SAFETY: these functions take no pointer, and lock the arenas.
@@ -27,6 +29,7 @@ mod tests {
 
     #[test]
     fn buffer_is_mapped_after_a_larger_one_was_freed() {
+        let _guard = crate::depot::TEST_LOCK.lock();
         set_buffer_reuse(false);
         drop(black_box(vec![1_u8; 16 << 20]));
         let buffer = black_box(vec![1_u8; 8 << 20]);

@@ -7,10 +7,11 @@
 
 mod block_cache;
 mod buffer_reuse;
+mod depot;
 mod huge_pages;
 mod prefetch;
 
-pub use block_cache::{CachingAllocator, enable_block_cache, prefetch_block_cache};
+pub use block_cache::{CachingAllocator, disable_block_cache, enable_block_cache, prefetch_block_cache};
 pub use buffer_reuse::set_buffer_reuse;
 pub use huge_pages::{align_heap, map_huge_pages};
 pub use prefetch::{prefetch_bytes, prefetch_value};

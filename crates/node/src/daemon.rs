@@ -32,7 +32,7 @@ use tokio::{
 };
 
 use crate::{
-    affinity::{CoreSubset, restore_cores},
+    affinity::CoreSubset,
     api::Api,
     clock::Clock,
     config::NodeConfig,
@@ -117,7 +117,8 @@ impl Daemon {
             .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
             .enable_all()
             .event_interval(TASK_POLLS_PER_EVENT_POLL)
-            .on_thread_start(restore_cores)
+            .on_thread_start(crate::workers::prepare_thread)
+            .on_thread_stop(sablewire_memory::disable_block_cache)
             .on_thread_park(move || resume_time.sleep_until_reached())
             .build()?;
         let hangups = driver_runtime.block_on(async { signal(SignalKind::hangup()) })?;

@@ -42,6 +42,12 @@ struct Pool {
 
 struct AbortGuard<T>(JoinHandle<T>);
 
+/// Call `disable_block_cache` before the thread ends.
+pub fn prepare_thread() {
+    restore_cores();
+    sablewire_memory::enable_block_cache();
+}
+
 impl Workers {
     /// Returns 0 while the driver's thread runs every task.
     pub fn count_threads(&self) -> usize {
@@ -51,7 +57,8 @@ impl Workers {
     /// Call it inside the driver's runtime. A task moves at its next wake-up.
     pub fn start_threads(&self, thread_count: usize) -> io::Result<()> {
         let mut builder = runtime::Builder::new_multi_thread();
-        builder.worker_threads(thread_count).thread_name(WORKER_THREAD_NAME).on_thread_start(restore_cores);
+        builder.worker_threads(thread_count).thread_name(WORKER_THREAD_NAME);
+        builder.on_thread_start(prepare_thread).on_thread_stop(sablewire_memory::disable_block_cache);
         let pool = Pool {
             runtime: Some(builder.build()?),
             driver_runtime: runtime::Handle::current(),
