@@ -19,17 +19,19 @@ pub struct WithheldLoad {
 }
 
 impl WithheldLoad {
-    /// Returns `None` unless the `unclaimable` HTLCs take the slots beside `pending_count` others, or the liquidity.
-    pub fn detect_load(request: &Request, pending_count: u32, unclaimable: Usage) -> Option<Self> {
+    /// Returns `None` unless the `unclaimable` HTLCs take the slots or the liquidity, together with the `pending` ones.
+    pub fn detect_load(request: &Request, pending: Usage, unclaimable: Usage) -> Option<Self> {
         let Usage { htlc_count, amount_msat } = unclaimable;
         if u64::from(htlc_count) <= TUNING.usual_unsettled_count {
             return None;
         }
         let slot_limit = f64::from(request.slot_limit);
         let takes_slots = f64::from(htlc_count) > TUNING.min_withheld_share * slot_limit
-            && f64::from(htlc_count + pending_count) >= TUNING.max_unpriced_slot_share * slot_limit;
+            && f64::from(htlc_count + pending.htlc_count) >= TUNING.max_unpriced_slot_share * slot_limit;
         let limit_msat = request.balance_msat.saturating_add(amount_msat).min(request.max_in_flight_msat);
-        let takes_liquidity = amount_msat as f64 >= TUNING.min_prepaid_liquidity_share * limit_msat as f64;
+        let max_msat = TUNING.min_prepaid_liquidity_share * limit_msat as f64;
+        let takes_liquidity =
+            amount_msat as f64 >= max_msat / 2.0 && (amount_msat + pending.amount_msat) as f64 >= max_msat;
         (takes_slots || takes_liquidity).then_some(Self { htlc_count, takes_slots })
     }
 }

@@ -53,8 +53,9 @@ pub(super) fn require_prepayment(
     if info.policy.base_fee_msat < input.claim_cost {
         grant.set_claim_cost(limit_claim_cost());
     }
-    let unclaimable = Usage { htlc_count: counters.unclaimable.htlc_count, amount_msat: counters.unclaimable.amount.0 };
-    let withheld_load = WithheldLoad::detect_load(request, counters.outgoing.htlc_count, unclaimable);
+    let [pending, unclaimable] = [counters.outgoing, counters.unclaimable]
+        .map(|usage| Usage { htlc_count: usage.htlc_count, amount_msat: usage.amount.0 });
+    let withheld_load = WithheldLoad::detect_load(request, pending, unclaimable);
     if grant.bucket == Bucket::General && withheld_load.is_none() {
         return Ok(());
     }
