@@ -59,6 +59,10 @@ def compute_known_gains(record: Record) -> Counter[str]:
     pushes = [(entry["opener"], entry["peer"], entry["push_msat"]) for entry in record.entries["bypass_channel"]]
     for opener, peer, push_msat in pushes + [(*channel, CAPACITY_MSAT // 2) for channel in CHANNELS]:
         gains_msat.update({opener: -push_msat, peer: push_msat})
+    for intent in record.intents:  # They have tested the routes.
+        if record.payment_requests[intent["key"]][-1]["response"]["status"] == "settled":
+            for hop in record.hops[intent["key"]]:
+                gains_msat.update({hop.payer: -hop.amount_msat, hop.payee: hop.amount_msat})
     for entry in record.entries["large_payment"]:
         for route in entry["payment"]["routes"] if entry["payment"]["status"] == "settled" else ():
             nodes, amount_msat = [entry["sender"]], route["amount_msat"]

@@ -179,3 +179,20 @@ fn restored_node_returns_to_the_fees_of_its_operator() {
         assert_eq!(get_fees(&world), (1000, 100), "{action:?} after {earlier_count} payments");
     }
 }
+
+#[test]
+fn restore_does_not_lower_the_balance_that_refills_return_to() {
+    // The second lost period has a refill.
+    for (lost_count, later_count) in [(4, 1), (9, 2)] {
+        let mut world = start_automatic_line();
+        send_payments(&mut world, &[A, B, C], LARGE_AMOUNT, 1);
+        crate::splices::complete_splice(&mut world, A, AB, DEPOSIT, false);
+        world.back_up_disk(B);
+        (0..lost_count).for_each(|_| send_payments(&mut world, &[A, B, C], LARGE_AMOUNT, 1));
+        world.inject_fault(B, FaultAction::StaleDisk, 0);
+        world.run_for(2000);
+        send_payments(&mut world, &[A, B, C], LARGE_AMOUNT, later_count);
+        assert_eq!(get_balance(&world, B, BC), DEPOSIT, "after {lost_count} lost forwards");
+        assert_promises(&mut world);
+    }
+}

@@ -39,6 +39,10 @@ impl Flow {
         self.income = self.income.saturating_add(amount);
     }
 
+    pub fn raise_income_to(&mut self, amount: Msat) {
+        self.income = self.income.max(amount);
+    }
+
     pub fn add_outflow(&mut self, amount: Msat, fee: Msat) {
         let drained = amount.saturating_sub(self.surplus);
         self.surplus = self.surplus.saturating_sub(amount);

@@ -101,10 +101,33 @@ impl Switch {
     /// Records this node's new splices of the channel `scid`, whether or not an operator has requested them.
     pub(crate) fn record_spliced_funds(&mut self, scid: Scid, deposited: Msat, withdrawn: Msat) {
         if self.state.liquidity.find(scid).is_some() {
+            // The splices of a lost period precede the forwards that they have undone, which the rebuild adds.
+            let is_lost = self.state.recovery.is_channel_stale(scid);
             let flow = &mut self.state.liquidity.get_mut(scid).flow;
-            flow.add_inflow(deposited.min(flow.get_deficit()), Msat::ZERO);
-            flow.add_outflow(withdrawn.min(flow.get_surplus()), Msat::ZERO);
+            flow.add_inflow(if is_lost { deposited } else { deposited.min(flow.get_deficit()) }, Msat::ZERO);
+            flow.add_outflow(if is_lost { withdrawn } else { withdrawn.min(flow.get_surplus()) }, Msat::ZERO);
         }
+    }
+
+    /// Counts what a lost period has transferred in `rebuilt` as forwards. Each restore would otherwise lower the balance
+    /// that refills return to. Their fees are unknown, and are taken to pay for one refill.
+    pub(crate) fn record_lost_transfers(&mut self, rebuilt: &Channel) {
+        let (scid, min_income) = (rebuilt.scid, Msat(MIN_INCOME_MULTIPLE * self.get_action_cost().0));
+        if self.state.liquidity.find(scid).is_none() {
+            return;
+        }
+        let list_totals = |channel: &Channel| {
+            [&channel.incoming, &channel.outgoing].map(|direction| direction.proof.header.body.transferred)
+        };
+        let ([received, sent], [known_received, known_sent]) =
+            (list_totals(rebuilt), list_totals(self.state.links.get(scid).channel()));
+        let flow = &mut self.state.liquidity.get_mut(scid).flow;
+        flow.add_inflow(received.saturating_sub(known_received), Msat::ZERO);
+        flow.add_outflow(sent.saturating_sub(known_sent), Msat::ZERO);
+        if sent > known_sent && flow.get_deficit() > Msat::ZERO {
+            flow.raise_income_to(min_income + Msat(min_income.0 / 4));
+        }
+        self.review_all_liquidity();
     }
 
     /// Reexamines every channel, after a start or a change of the configuration.

@@ -55,6 +55,7 @@ impl Switch {
                 self.finish_removed_settles(scid, false);
             }
             let (proof, release) = (channel.incoming.proof.clone(), channel.incoming.release.body.clone());
+            self.record_lost_transfers(&channel);
             self.state.links.get_mut(scid).replace_channel(channel);
             self.remove_incoming_htlcs(scid, settles, |key| proof.find_htlc(key.id).is_none());
             for htlc in proof.htlcs {
