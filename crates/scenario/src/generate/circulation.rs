@@ -22,6 +22,11 @@ const PAYOUT_DIVISOR: u64 = 4;
 /// After this time and its hold, the amount of a row can be spent again.
 const SETTLEMENT_MS: u64 = 1000;
 const MAX_PART_COUNT: u64 = 8;
+/// The most that one payout to or from a hot node moves. Such a node turns its balance over in seconds, so one failed
+/// payout of all of it would fail thousands of rows.
+const MAX_HOT_PAYOUT_MSAT: u64 = 10_000_000_000;
+/// Such a payout is halved only down to this fraction, and then goes to another node.
+const MIN_HOT_PAYOUT_DIVISOR: u64 = 4;
 /// The share of the rows for which an amount above the capacity of each of the sender's channels is tried.
 const LARGE_PAYMENT_SHARE: f64 = 0.0004;
 
@@ -140,6 +145,7 @@ struct Circulation {
     nodes_by_net_flow: BTreeSet<(i64, NodeIndex)>,
     /// By node, the net outflow and the net inflow that cause a payout.
     payout_thresholds_msat: Vec<[u64; 2]>,
+    hot_nodes: Vec<NodeIndex>,
 }
 
 impl Circulation {
@@ -158,9 +164,9 @@ impl Circulation {
         true
     }
 
-    /// Halves the amount until a flow carries it, and drops the row if none carries the minimum.
-    fn add_reduced_payment(&mut self, mut payment: Payment) {
-        while payment.amount_msat.0 >= MIN_AMOUNT_MSAT && !self.add_payment(payment.clone()) {
+    /// Halves the amount until a flow carries it, and drops the row if none carries `min_amount_msat`.
+    fn add_reduced_payment(&mut self, mut payment: Payment, min_amount_msat: u64) {
+        while payment.amount_msat.0 >= min_amount_msat.max(MIN_AMOUNT_MSAT) && !self.add_payment(payment.clone()) {
             payment.amount_msat.0 /= 2;
         }
     }
@@ -188,18 +194,30 @@ impl Circulation {
         // A payment puts it back. Without one, a node that no flow reaches would block all later payouts.
         self.nodes_by_net_flow.remove(&(opposite_flow_msat, opposite_node));
         let [sender, receiver] = if is_creditor { [node, opposite_node] } else { [opposite_node, node] };
-        let amount_msat = Msat(net_flow_msat.unsigned_abs().min(opposite_flow_msat.unsigned_abs()));
-        self.add_reduced_payment(Payment { time_ms, sender, receiver, amount_msat, ..Payment::default() });
+        let (mut amount_msat, mut min_amount_msat) =
+            (net_flow_msat.unsigned_abs().min(opposite_flow_msat.unsigned_abs()), 0);
+        if self.hot_nodes.contains(&sender) || self.hot_nodes.contains(&receiver) {
+            amount_msat = amount_msat.min(MAX_HOT_PAYOUT_MSAT);
+            min_amount_msat = amount_msat / MIN_HOT_PAYOUT_DIVISOR;
+        }
+        let payment = Payment { time_ms, sender, receiver, amount_msat: Msat(amount_msat), ..Payment::default() };
+        self.add_reduced_payment(payment, min_amount_msat);
     }
 }
 
 /// `payments` are in the order of time, and so is the result.
-pub(super) fn circulate_payments(topology: &Topology, payments: Vec<Payment>, random: &mut Random) -> Vec<Payment> {
+pub(super) fn circulate_payments(
+    topology: &Topology,
+    hot_nodes: Option<[NodeIndex; 2]>,
+    payments: Vec<Payment>,
+    random: &mut Random,
+) -> Vec<Payment> {
     let (model, node_count) = (BalanceModel::new(topology), topology.node_count());
     let compute_thresholds = |node| model.sum_balances(node).map(|balance_msat| balance_msat / PAYOUT_DIVISOR);
     let mut circulation = Circulation {
         payout_thresholds_msat: (0..node_count as NodeIndex).map(compute_thresholds).collect(),
         model,
+        hot_nodes: hot_nodes.map(Vec::from).unwrap_or_default(),
         payments: Vec::with_capacity(payments.len()),
         net_flows_msat: vec![0; node_count],
         nodes_by_net_flow: BTreeSet::new(),
@@ -211,13 +229,14 @@ pub(super) fn circulate_payments(topology: &Topology, payments: Vec<Payment>, ra
     for payment in payments {
         let Payment { time_ms, sender, receiver, .. } = payment;
         circulation.model.advance_time(time_ms);
-        let is_large = payment.is_honest_settle() && random.random_bool(LARGE_PAYMENT_SHARE) && {
+        let is_hot = circulation.hot_nodes.contains(&sender) || circulation.hot_nodes.contains(&receiver);
+        let is_large = payment.is_honest_settle() && random.random_bool(LARGE_PAYMENT_SHARE) && !is_hot && {
             let amount_msat = Msat(max_capacities_msat[sender as usize] / 100 * random.random_range(101..=125));
             circulation.add_payment(Payment { amount_msat, ..payment.clone() })
         };
         let is_blocked = !is_large && !circulation.add_payment(payment.clone());
         if is_blocked {
-            circulation.add_reduced_payment(payment);
+            circulation.add_reduced_payment(payment, 0);
         }
         circulation.add_due_payouts([sender, receiver], time_ms, is_blocked);
     }

@@ -41,7 +41,12 @@ pub fn generate_scenario(parameters: &Parameters) -> Result<Scenario, GenerateEr
             if parameters.is_unpadded {
                 let random = &mut create_stream(5);
                 network::skew_balances(&mut network.topology, network.core_count, random);
-                traffic.payments = circulation::circulate_payments(&network.topology, traffic.payments, random);
+                traffic.payments = circulation::circulate_payments(
+                    &network.topology,
+                    network.endpoints.hot_nodes,
+                    traffic.payments,
+                    random,
+                );
             } else {
                 network::fund_channels(&mut network.topology, &traffic.flows_msat);
             }
