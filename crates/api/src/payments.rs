@@ -37,7 +37,8 @@ pub struct PaymentOptions {
     /// The nodes after the sender. A given route is attempted once, and again only to make a quoted prepayment.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub route: Option<Vec<NodeId>>,
-    /// The default is 8, plus one for each 32 s of `timeout_seconds`, and at most 64.
+    /// The default is 8, plus one for each 32 s of `timeout_seconds`, plus up to 8 that fail with `insufficient_balance`,
+    /// and at most 64.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_attempt_count: Option<u32>,
     /// No attempt starts later than this long after the request, and each has a claim deadline if its invoice allows one.

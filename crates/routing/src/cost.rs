@@ -9,6 +9,9 @@ use crate::graph::EdgeCost;
 /// The cost of one hop's latency and risk of failure: a fixed part in msat and a share of the amount.
 const HOP_COST_MSAT: f32 = 10_000.0;
 const HOP_COST_RATE: f32 = 0.002;
+/// The share is lower beyond this amount. A large payment would otherwise pay almost any fee to save a hop.
+const LARGE_AMOUNT_MSAT: f32 = 20_000_000.0;
+const LARGE_HOP_COST_RATE: f32 = 0.0001;
 /// The cost in msat of one tick of expiry delta.
 const EXPIRY_COST_MSAT: f32 = 2.0;
 /// The cost, in hops, of an amount that equals the channel's in-flight cap. It falls with the square of the ratio.
@@ -63,7 +66,11 @@ impl CostTerms {
 impl CostModel {
     pub fn new(amount: Msat) -> Self {
         let amount = amount.0 as f32;
-        Self { amount, hop_cost: HOP_COST_MSAT + HOP_COST_RATE * amount }
+        let excess = (amount - LARGE_AMOUNT_MSAT).max(0.0);
+        Self {
+            amount,
+            hop_cost: HOP_COST_MSAT + HOP_COST_RATE * amount.min(LARGE_AMOUNT_MSAT) + LARGE_HOP_COST_RATE * excess,
+        }
     }
 
     #[inline]

@@ -5,7 +5,7 @@ use sablewire_proto::Scid;
 use crate::{frontier::PathEdge, graph::EdgeCost, knowledge::Pair, liquidity::BalanceEstimate, scorer::EdgeScorer};
 
 /// The cost, in hops, of dividing a payment's probability of success by e.
-pub(crate) const RISK_COST: f32 = 16.0;
+pub(crate) const RISK_COST: f32 = 32.0;
 /// Approximates `-ln(1 - x)`, where `x` is the share of the uncertain balance that a flow takes: each segment's end and slope.
 const RISK_SEGMENTS: [(f32, f32); 4] = [(0.5, 1.39), (0.8, 3.05), (0.95, 9.24), (1.0, 60.0)];
 

@@ -19,12 +19,12 @@ const DEPLETED_PENALTY: f32 = 32.0;
 /// channel to a peer usually empties the others too.
 const PARALLEL_FAILURE_PENALTY: f32 = 1.5;
 /// The penalty, in hops, of an untried channel if every untried channel fails.
-const UNTRIED_PENALTY: f32 = 16.0;
+const UNTRIED_PENALTY: f32 = 32.0;
 /// The number of untried channels over which the failure rate is averaged.
 const MAX_SAMPLE_COUNT: u32 = 64;
 
 /// The least and the greatest assumed share of channels that are nearly empty.
-const EMPTY_SHARES: [f32; 2] = [0.1, 0.8];
+const EMPTY_SHARES: [f32; 2] = [0.05, 0.8];
 /// A part takes at most this share of an amount that has just failed.
 const BELOW_FAILURE_SHARE: f32 = 0.98;
 

@@ -20,9 +20,11 @@ pub const MAX_PART_COUNT: usize = 16;
 /// A route with at least this probability of success, apart from the share of channels that are empty, is not split.
 const LIKELY_PROBABILITY: f32 = 0.7;
 /// Nine hops that each take this fraction of their channel are still likely to succeed.
-const NEGLIGIBLE_SHARE_DIVISOR: u64 = 32;
+pub(crate) const NEGLIGIBLE_SHARE_DIVISOR: u64 = 32;
 /// Flows in few units have few parts. Each group is tried only if the one before gives no plan.
 const UNIT_COUNTS: [&[u32]; 3] = [&[4, 16], &[128], &[4096]];
+/// The first group for a replacement, which has fewer parts left.
+const REPLACEMENT_UNIT_COUNTS: &[u32] = &[2, 4, 16];
 /// The most flows that are computed for one number of units.
 const MAX_FLOW_COUNT: usize = 6;
 /// The shares of the hop cost in successive flows whose fees are too high.
@@ -85,7 +87,9 @@ pub(crate) fn plan_parts(
     {
         let edge_budget = &Cell::new(MAX_SCANNED_EDGE_COUNT);
         let plan_flows = |scorer: &EdgeScorer| {
-            let groups = UNIT_COUNTS.iter().map(|unit_counts| -> Vec<_> {
+            let is_replacement = scorer.query.pending_amount > Msat::ZERO;
+            let first_counts = if is_replacement { REPLACEMENT_UNIT_COUNTS } else { UNIT_COUNTS[0] };
+            let groups = [first_counts, UNIT_COUNTS[1], UNIT_COUNTS[2]].into_iter().map(|unit_counts| -> Vec<_> {
                 unit_counts
                     .iter()
                     .filter_map(|unit_count| plan_flow(scorer, *unit_count, max_part_count, edge_budget))
@@ -255,6 +259,8 @@ fn rate_plan(scorer: &EdgeScorer, routes: Vec<Vec<RouteHop>>) -> RatedPlan {
         success_probability *= estimate.compute_success_probability(*amount);
     }
     let risk = -success_probability.max(f32::MIN_POSITIVE).ln();
+    // A small replacement that splits takes the parts which a larger one may need.
+    hop_count += (routes.len() - 1) as f32 * query.pending_amount.0 as f32 / model.amount;
     RatedPlan {
         plan: PaymentPlan { routes, fee, success_probability },
         cost: fee.0 as f32 + model.hop_cost * (hop_count + RISK_COST * risk),

@@ -10,6 +10,8 @@ pub struct RouteQuery<'a> {
     pub target: NodeId,
     /// The amount that `target` receives.
     pub amount: Msat,
+    /// What the payment's pending parts deliver besides, if `amount` replaces failed ones.
+    pub pending_amount: Msat,
     pub now: Timestamp,
     /// The limit on the sum of all success fees and upfront fees.
     pub max_fee: Msat,
@@ -103,6 +105,7 @@ impl RouteQuery<'_> {
             source,
             target,
             amount,
+            pending_amount: Msat::ZERO,
             now: Timestamp(0),
             max_fee: Msat(u64::MAX),
             upfront_fee_count: 1,

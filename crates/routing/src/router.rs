@@ -11,7 +11,7 @@ use crate::{
     knowledge::{AttemptOutcome, Hop, HopResult, Knowledge},
     latency::AttemptTiming,
     overlay::GraphOverlay,
-    parts::{PaymentPlan, is_likely, plan_parts},
+    parts::{NEGLIGIBLE_SHARE_DIVISOR, PaymentPlan, is_likely, plan_parts},
     probes::ProbeBudget,
     query::{AttemptKind, Limit, RouteQuery},
     route::{HtlcTerms, Path, RouteHop, check_path, price_path},
@@ -236,6 +236,26 @@ impl Router {
                 self.knowledge.record_hop(&self.graph, now, hop, amount, result);
             }
         }
+    }
+
+    /// Records that the forwarder `payer` has found `amount` too much for the load of `hop`. Returns false, and records
+    /// nothing, if the amount is too small a share of the channel to be the cause.
+    pub fn record_excessive_amount(
+        &mut self,
+        now: Timestamp,
+        payer: NodeId,
+        hop: (Scid, NodeId),
+        amount: Msat,
+    ) -> bool {
+        let Some(hop @ (pair, scid)) = self.index_hops(payer, &[hop]).next().flatten() else { return false };
+        let held_amount = self.knowledge.in_flight.find_load(pair, || scid).map_or(Msat::ZERO, |load| load.amount);
+        let total = amount.saturating_add(held_amount).0 as f32;
+        let edge = self.graph.find_edge(pair, scid);
+        let is_excessive = edge.is_some_and(|(edge, _)| total > edge.max_in_flight / NEGLIGIBLE_SHARE_DIVISOR as f32);
+        if is_excessive {
+            self.knowledge.liquidity.lower_upper_bound(now, hop, total);
+        }
+        is_excessive
     }
 
     /// Records that `payer` did not forward to `payee`, for another reason than its balance.

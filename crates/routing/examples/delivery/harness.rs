@@ -27,6 +27,8 @@ pub struct Request<'a> {
     pub source: usize,
     pub target: usize,
     pub amount: u64,
+    /// What the receiver already holds.
+    pub pending_amount: u64,
     pub max_fee: u64,
     pub max_part_count: usize,
     pub now_ms: u64,
@@ -111,6 +113,7 @@ impl<P: Planner> Sender<'_, P> {
                 }
                 part.iter().for_each(|(index, amount)| balances[*index] -= amount);
                 request.amount = request.amount.saturating_sub(part[part.len() - 1].1);
+                request.pending_amount += part[part.len() - 1].1;
                 request.max_fee -= part[0].1 - part[part.len() - 1].1;
                 request.max_part_count -= 1;
                 held_parts.push((part_index, part));
@@ -151,7 +154,7 @@ pub fn run_benchmark<P: Planner>() -> Result<(), Box<dyn Error>> {
     )?;
     let mut parse_argument = |default: usize| arguments.next().map_or(Ok(default), |text| text.parse());
     let (payment_count, seed, max_part_count) = (parse_argument(1000)?, parse_argument(1)?, parse_argument(16)?);
-    let max_attempt_count = parse_argument(8)?;
+    let max_attempt_count = parse_argument(16)?;
     let mut planner = P::new(&snapshot);
     println!(
         "| Balances | Amount, sat | Payments per sender | Feasible | Delivered, % | Attempts | HTLCs | Search, µs | Fee, sat |"
@@ -187,6 +190,7 @@ pub fn run_benchmark<P: Planner>() -> Result<(), Box<dyn Error>> {
                             source,
                             target,
                             amount,
+                            pending_amount: 0,
                             max_fee,
                             max_part_count,
                             now_ms,

@@ -41,6 +41,7 @@ impl Planner for SablewirePlanner {
                 let index = request.balances.binary_search_by_key(&scid.0, |(direction, _)| *direction as u64 / 2);
                 Some(Msat(request.balances[index.ok()?].1))
             },
+            pending_amount: Msat(request.pending_amount),
             ..RouteQuery::new(source, target, Msat(request.amount))
         };
         let routes = self.router.plan_payment(&query, request.max_part_count).map_or(Vec::new(), |plan| plan.routes);

@@ -278,3 +278,37 @@ fn receiver_without_the_ledger_takes_parts_as_it_takes_one_route() {
         assert_promises(&mut world);
     }
 }
+
+/// Both parts cross the channel from B to C, and each is refused before the sender has learned of the other refusal.
+#[test]
+fn parts_pass_a_slow_forwarder_that_they_cannot_avoid() {
+    let mut scenario = build_scenario(&[[A, B], [B, C], [C, D], [B, E], [B, E + 1]]);
+    scenario.topology.channels[0].policies[0].max_htlc_msat = AMOUNT;
+    let mut world = start_scenario(&scenario, |_| {});
+    let request = InvoiceRequest { amount_msat: Msat(3 * AMOUNT.0 / 2), ..InvoiceRequest::default() };
+    let [first, second] = [(); 2].map(|()| create_invoice(&mut world, D, request.clone()));
+    world.run_for(1000);
+    world.inject_fault(C, FaultAction::Pause, 700);
+    pay_with_retries(&mut world, A, &first).unwrap();
+    world.run_for(500);
+    pay_with_retries(&mut world, A, &second).unwrap();
+    let view = wait_for_result(&mut world, &second, 5000);
+    assert_eq!(view.status, PaymentStatus::Settled, "{view:?}");
+    assert_eq!(get_totals(&world, B).refused_forward_count, 2);
+    assert_promises(&mut world);
+}
+
+#[test]
+fn balance_failures_extend_only_the_default_number_of_attempts() {
+    for (max_attempt_count, expected) in [(None, 16), (Some(8), 8)] {
+        let forwarders = E..E + 20;
+        let ends: Vec<_> = forwarders.clone().flat_map(|node| [[A, node], [node, D]]).chain([[B, C]]).collect();
+        let mut world = start_network(&ends, |_| {});
+        forwarders.for_each(|forwarder| deplete_channel(&mut world, forwarder));
+        let invoice = create_invoice(&mut world, D, InvoiceRequest { amount_msat: AMOUNT, ..Default::default() });
+        let options = PaymentOptions { max_attempt_count, max_parts: Some(1), ..PaymentOptions::default() };
+        world.execute_command(A, |switch| switch.send_payment(invoice.clone(), options)).unwrap().unwrap();
+        let view = wait_for_result(&mut world, &invoice, 2000);
+        assert_eq!((view.failure_reason.as_deref(), view.attempt_count), (Some("insufficient_balance"), expected));
+    }
+}

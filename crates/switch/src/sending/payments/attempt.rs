@@ -322,6 +322,9 @@ impl ActivePayment {
             (Some(code), Some((outgoing_scid, payee))) => {
                 if code == InsufficientBalance {
                     self.parts.depleted_channels.push(*outgoing_scid);
+                    if attempt.part_amount.is_none() {
+                        self.grant_extra_attempt();
+                    }
                 } else {
                     router.penalize_pair(now, &reporter, payee);
                 }

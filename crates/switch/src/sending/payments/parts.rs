@@ -27,6 +27,12 @@ pub(crate) struct PartState {
     /// Those of the excluded channels that have lacked the balance, and may carry a smaller part.
     #[borsh(skip)]
     pub(super) depleted_channels: Vec<Scid>,
+    /// A channel that is not excluded has refused a part for its amount.
+    #[borsh(skip)]
+    pub(super) has_oversized_part: bool,
+    /// What the refused parts with a prepayment would have delivered, since they last counted as one lost attempt.
+    #[borsh(skip)]
+    lost_prepaid_amount: Msat,
     /// The routes of an attempt that is about to start.
     #[borsh(skip)]
     pub(super) planned_routes: Vec<Vec<RouteHop>>,
@@ -48,6 +54,9 @@ pub(crate) struct PartSet {
     /// One route would have had no claim deadline.
     #[borsh(skip)]
     pub(super) is_deadline_expiry: bool,
+    /// The `sent_count` when a forwarder last reported a slow peer. The parts before it could not know of that.
+    #[borsh(skip)]
+    pub(super) slow_report_count: u8,
     #[borsh(skip)]
     pub(super) ending: Ending,
 }
@@ -164,6 +173,46 @@ impl ActivePayment {
         Some(amount + self.find_attempt(key)?.success_fee)
     }
 
+    /// Handles the refusal of the part `attempt` of `amount`. A channel that has found it too large stays usable for a
+    /// smaller one, within the router's bound, and a lost prepayment counts by the part's share of the payment.
+    fn learn_from_refused_part(
+        &mut self,
+        context: &Context,
+        router: &mut Router,
+        attempt: &Attempt,
+        failure: Failure,
+        amount: Msat,
+    ) -> Step {
+        use FailureCode::*;
+        if !attempt.prepayments.is_empty() {
+            self.parts.lost_prepaid_amount += amount;
+        }
+        let is_attempt_lost = self.parts.lost_prepaid_amount >= self.invoice.amount_msat;
+        if is_attempt_lost {
+            self.parts.lost_prepaid_amount -= self.invoice.amount_msat;
+        }
+        let lost_attempt_count = self.quote_history.lost_attempt_count + u32::from(is_attempt_lost);
+        let counts = (self.excluded_channels.len(), self.parts.depleted_channels.len(), self.refused_pairs.len());
+        let step = self.learn_from_failure(context, router, attempt, failure, None);
+        self.quote_history.lost_attempt_count = lost_attempt_count;
+        let [(_, payer), hop, ..] = attempt.hops[failure.hop_index..] else { return step };
+        let is_too_large = match failure.code {
+            Some(InsufficientBalance) => true,
+            Some(ChannelCongested | PairCongested | PrepaymentRequired) if self.excluded_channels.len() > counts.0 => {
+                router.record_excessive_amount(Timestamp(context.now().0), payer, hop, amount)
+            }
+            _ => false,
+        };
+        if !is_too_large {
+            return step;
+        }
+        self.excluded_channels.truncate(counts.0);
+        self.parts.depleted_channels.truncate(counts.1);
+        self.refused_pairs.truncate(counts.2);
+        self.parts.has_oversized_part = true;
+        Step::Attempt
+    }
+
     fn find_part(&self, key: HtlcKey) -> Option<&Part> {
         self.parts.set.as_ref()?.parts.iter().find(|part| part.key == key)
     }
@@ -253,8 +302,13 @@ impl OutboundPayments {
             } else {
                 set.ending = Ending::Failure(Box::new(FailedPart { attempt, lock, packet, priority }));
             }
+        } else if failure.code == Some(FailureCode::PeerSlow) && part.ordinal < set.slow_report_count {
+            set.record_refusal(&Step::Attempt);
         } else {
-            set.record_refusal(&active.learn_from_failure(context, router, &attempt, failure, expiry_code));
+            if failure.code == Some(FailureCode::PeerSlow) {
+                set.slow_report_count = set.sent_count;
+            }
+            set.record_refusal(&active.learn_from_refused_part(context, router, &attempt, failure, part.amount));
         }
         active.parts.set = Some(set);
     }

@@ -101,6 +101,9 @@ pub(crate) struct ActivePayment {
     pub deadline_terms: DeadlineTerms,
     #[borsh(skip)]
     pub deadline_history: DeadlineHistory,
+    /// The attempts that have lacked a balance and do not count. `None` if the request has a `max_attempt_count`.
+    #[borsh(skip)]
+    pub extra_attempt_count: Option<u32>,
     /// The subject of each `PeerSlow` failure.
     #[borsh(skip)]
     pub slow_nodes: Vec<NodeId>,
@@ -213,6 +216,7 @@ impl ActivePayment {
             reservation_expiry: None,
             is_reservation_restored: false,
             refused_pairs: Vec::new(),
+            extra_attempt_count: options.max_attempt_count.is_none().then_some(0),
             slow_nodes: Vec::new(),
             has_awaited_backlog: false,
             has_awaited_window: false,
@@ -250,7 +254,15 @@ impl ActivePayment {
 
     pub fn count_remaining_attempts(&self, attempt_count: u32) -> u32 {
         let route_count = if self.terms.route.is_some() { 1 + self.quote_history.repeat_count } else { u32::MAX };
-        route_count.min(self.terms.max_attempt_count).saturating_sub(attempt_count)
+        let max_count = self.terms.max_attempt_count + self.extra_attempt_count.unwrap_or(0);
+        route_count.min(max_count).saturating_sub(attempt_count)
+    }
+
+    /// Allows another attempt after one that a forwarder has refused for its balance. On one-sided channels each untried hop
+    /// does that half of the time, and at once.
+    pub(super) fn grant_extra_attempt(&mut self) {
+        let max_count = DEFAULT_ATTEMPT_COUNT.min(MAX_ATTEMPT_COUNT.saturating_sub(self.terms.max_attempt_count));
+        self.extra_attempt_count = self.extra_attempt_count.map(|count| (count + 1).min(max_count));
     }
 
     /// A given route is always attempted, and the latency of a held payment says nothing about load.

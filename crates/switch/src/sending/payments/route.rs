@@ -78,6 +78,7 @@ impl<'a> RoutePlanner<'a> {
             source: context.node_id,
             target: payment.invoice.receiver,
             amount: payment.invoice.amount_msat,
+            pending_amount: Msat::ZERO,
             now: Timestamp(context.now().0),
             max_fee: fee_budget,
             upfront_fee_count: 1 + u64::from(needs_reservation),

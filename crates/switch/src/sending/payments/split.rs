@@ -28,7 +28,7 @@ use crate::{
 };
 
 /// The parts of one attempt, with their replacements. A replacement does not count as an attempt.
-const MAX_SENT_PART_COUNT: usize = 3 * MAX_PART_COUNT;
+const MAX_SENT_PART_COUNT: usize = 8 * MAX_PART_COUNT;
 
 /// A part whose onion is built.
 pub(crate) struct BuiltPart {
@@ -49,7 +49,7 @@ impl RoutePlanner<'_> {
         let payment = self.payment;
         let is_promising = match route {
             Ok(route) => payment.last_failure.is_some() || !is_evidently_likely(&route.hops),
-            Err(Limit::Connectivity) => !payment.parts.depleted_channels.is_empty(),
+            Err(Limit::Connectivity) => payment.parts.has_oversized_part || !payment.parts.depleted_channels.is_empty(),
             Err(_) => true,
         };
         if !is_promising || !payment.allows_parts() {
@@ -73,7 +73,10 @@ impl RoutePlanner<'_> {
         }
         let excluded_channels = &self.payment.list_unusable_channels();
         let plan = self.run_query(fee_budget, |query| {
-            router.plan_payment(&RouteQuery { amount, excluded_channels, kind, ..*query }, max_count)
+            router.plan_payment(
+                &RouteQuery { amount, pending_amount: set.sum_amounts(), excluded_channels, kind, ..*query },
+                max_count,
+            )
         });
         plan.map(|plan| plan.routes).unwrap_or_default()
     }
@@ -200,6 +203,7 @@ impl OutboundPayments {
             preimage,
             payment_id,
             is_deadline_expiry,
+            slow_report_count: 0,
             ending,
         }));
     }
