@@ -209,3 +209,42 @@ fn pay_outgoing_leg_before_the_rebuild(restore_node: fn(&mut World, u32, usize, 
     wait_for_tick(&mut world, Tick(600));
     assert!(!has_paid_amount(&world, B), "K29: only the outgoing leg is paid");
 }
+
+/// A restores a backup with an undelivered add, and drops it. B then restores a copy whose unsynced write has that add.
+#[test]
+#[should_panic(expected = "K32:")]
+fn channel_stays_open_after_its_payee_restores_a_dropped_add() {
+    let mut world = start_network(&[[A, B], [A, B]], |config| config.is_checked = false);
+    let invoice = create_invoice(&mut world, B, build_request(Wait, 0));
+    world.run_for(1000);
+    world.back_up_unsynced_write(B);
+    pay_invoice(&mut world, &[A, B], &invoice, Some(EXPIRY));
+    wait_until(&mut world, |world| world.find_switch(B).is_none());
+    let scid = [AB, BC].into_iter().find(|scid| get_header(&world, A, *scid).sequence == 1).unwrap();
+    world.back_up_disk(A);
+    restore_disk(&mut world, A, Restore::Backup, 0);
+    world.run_for(3000);
+    send_held_payment(&mut world, &[A, B], 30_000);
+    world.run_for(1000);
+    restore_disk(&mut world, B, Restore::Backup, 0);
+    world.run_for(3000);
+    assert!(is_open(&world, scid), "K32: the channel is force-closed");
+}
+
+#[test]
+#[should_panic(expected = "K25:")]
+fn swap_keeps_both_legs_after_a_hidden_rollback_of_its_acceptance() {
+    let mut world = start_line();
+    let outgoing_invoice = create_invoice(&mut world, C, build_request(Settle, 0));
+    let request = InvoiceRequest { payment_hash: Some(outgoing_invoice.payment_hash), ..build_request(Wait, 0) };
+    let incoming_invoice = create_invoice(&mut world, B, request);
+    world.back_up_disk(B);
+    pay_invoice(&mut world, &[A, B], &incoming_invoice, Some(Tick(300)));
+    wait_until(&mut world, |world| get_invoice_status(world, B, &incoming_invoice) == InvoiceStatus::Accepted);
+    world.partition_hosts(A, B, 400 * TICK_MS);
+    restore_disk(&mut world, B, Restore::HiddenRollback, 0);
+    wait_for_tick(&mut world, Tick(310));
+    pay_invoice(&mut world, &[B, C], &outgoing_invoice, None);
+    wait_for_tick(&mut world, Tick(600));
+    assert!(!has_paid_amount(&world, B), "K25: only the outgoing leg is paid");
+}
