@@ -252,3 +252,25 @@ fn resumed_withdrawer_does_not_reject_an_applied_withdrawal() {
     world.run_for(15_000);
     assert_promises(&mut world);
 }
+
+#[test]
+fn node_that_has_forgotten_a_deposit_defers_a_proof_that_spends_it() {
+    let mut world = start_network(&[[A, B]], |config| config.snapshot_nodes = vec![B]);
+    let request = InvoiceRequest { amount_msat: DEPOSIT + AMOUNT, ..InvoiceRequest::default() };
+    let view = world.execute_logged_command(world.get_primary(B), move |switch| switch.create_invoice(request.clone()));
+    let invoice = view.unwrap().unwrap().invoice;
+    world.run_for(100);
+    let index = world.back_up_disk(B);
+    complete_splice(&mut world, A, AB, AMOUNT + AMOUNT, false);
+    drop_messages(&mut world, A, B);
+    pay_invoice(&mut world, &[A, B], &invoice, None);
+    world.run_for(10);
+    world.set_interceptor(|_, _| true);
+    world.partition_hosts(B, LEDGER, 2000);
+    world.resume_from_backup(B, index, 0);
+    assert_eq!(world.coverage.get_count(sablewire_sim::Situation::MemorySnapshot), 1);
+    world.run_for(10_000);
+    assert_promises(&mut world);
+    assert!(is_open(&world, AB));
+    assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Settled);
+}

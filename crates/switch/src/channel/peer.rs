@@ -226,10 +226,10 @@ impl Switch {
     fn handle_update(&mut self, update: Update, digest: MessageDigest) -> Result<(), Violation> {
         let scid = update.delta.header.body.scid;
         let link = self.state.links.get_mut(scid);
-        // That is no violation, because the peer can have seen the withdrawal's expiry first.
-        if link.is_spending_reserved_funds(&update.delta) {
+        // That is no violation, because the peer can have seen the withdrawal's expiry, or its deposit, first.
+        if link.is_spending_unconfirmed_funds(&update.delta) {
             self.request_heartbeat();
-            self.disconnect_peer(scid, "a proof spends the funds of a pending withdrawal");
+            self.disconnect_peer(scid, "a proof spends the funds of a pending withdrawal or an unseen deposit");
             return Ok(());
         }
         match link.receive_update(&update, &digest.opened_locks)? {

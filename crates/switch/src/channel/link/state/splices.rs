@@ -37,10 +37,14 @@ impl Link {
         self.splices.reservations[side.index()].compute_amount(self.channel.splices.withdrawn[side.index()])
     }
 
-    /// Returns whether `delta` is the peer's next one, and adds HTLCs with funds that the peer may still withdraw.
-    pub fn is_spending_reserved_funds(&self, delta: &ProofDelta) -> bool {
+    /// Returns whether `delta` is the peer's next one, and adds HTLCs with funds that the peer may still withdraw. In a
+    /// provisional session they may also be a deposit that this node has acknowledged, and forgotten in a rollback of its memory.
+    pub fn is_spending_unconfirmed_funds(&self, delta: &ProofDelta) -> bool {
         let (reserved, incoming) = (self.compute_reserved_amount(self.info.side.opposite()), &self.channel.incoming);
-        if reserved == Msat::ZERO || delta.header.body.sequence != incoming.sequence() + 1 {
+        if reserved == Msat::ZERO && !self.splices.is_provisional {
+            return false;
+        }
+        if delta.header.body.sequence != incoming.sequence() + 1 {
             return false;
         }
         let unpaid = delta.removals.iter().filter(|removal| removal.kind.opening().is_none());
