@@ -74,6 +74,7 @@ mod stalled_connections;
 mod support;
 mod swaps;
 mod unsynced_acceptances;
+mod vouchers;
 mod wal;
 mod watchtower;
 mod withheld_settles;

@@ -13,22 +13,22 @@ use sablewire_sim::{Payload, World, WorldConfig};
 
 use crate::support::*;
 
-const SENDER: NodeIndex = 0;
-const UPSTREAM: NodeIndex = 1;
-const Q: NodeIndex = 2;
-const R: NodeIndex = 3;
-const JAMMER: NodeIndex = 4;
-const LAST: NodeIndex = 5;
+pub const SENDER: NodeIndex = 0;
+pub const UPSTREAM: NodeIndex = 1;
+pub const Q: NodeIndex = 2;
+pub const R: NodeIndex = 3;
+pub const JAMMER: NodeIndex = 4;
+pub const LAST: NodeIndex = 5;
 const DETOUR: NodeIndex = 6;
 const PATH: [NodeIndex; 4] = [SENDER, UPSTREAM, Q, R];
 /// Of each forwarder, for `AMOUNT`.
-const SUCCESS_FEE: Msat = Msat(1100);
+pub const SUCCESS_FEE: Msat = Msat(1100);
 const UPFRONT_FEE: Msat = Msat(11);
-const PREPAYMENT: Msat = Msat(550);
+pub const PREPAYMENT: Msat = Msat(550);
 /// 1% of 483 slots.
 const GENERAL_SLOT_COUNT: usize = 5;
 
-fn start_congested_network(has_detour: bool, configure: impl FnOnce(&mut WorldConfig)) -> World {
+pub fn start_congested_network(has_detour: bool, configure: impl FnOnce(&mut WorldConfig)) -> World {
     let ends = [[SENDER, UPSTREAM], [UPSTREAM, Q], [Q, R], [JAMMER, Q], [R, LAST]];
     let detour = [[UPSTREAM, DETOUR], [DETOUR, DETOUR + 1], [DETOUR + 1, R]];
     let mut world = start_network(&[&ends[..], if has_detour { &detour } else { &[] }].concat(), |config| {
@@ -45,7 +45,7 @@ fn start_congested_network(has_detour: bool, configure: impl FnOnce(&mut WorldCo
     world
 }
 
-fn complete_payment(world: &mut World, options: PaymentOptions, action: HoldAction, hold_ms: u64) -> PaymentView {
+pub fn complete_payment(world: &mut World, options: PaymentOptions, action: HoldAction, hold_ms: u64) -> PaymentView {
     let invoice = create_invoice(world, R, build_request(action, hold_ms));
     let payment_hash = invoice.payment_hash;
     world.execute_command(SENDER, |switch| switch.send_payment(invoice, options).unwrap());
@@ -57,7 +57,7 @@ fn pay_on_path(world: &mut World) -> PaymentView {
     complete_payment(world, build_options(world, &PATH, None), HoldAction::Settle, 0)
 }
 
-fn summarize_result(view: &PaymentView) -> (PaymentStatus, u32, Option<&str>) {
+pub fn summarize_result(view: &PaymentView) -> (PaymentStatus, u32, Option<&str>) {
     (view.status, view.attempt_count, view.failure_reason.as_deref())
 }
 
@@ -270,8 +270,14 @@ fn swap_deducts_the_prepayment_of_its_reservation_from_its_plain_lock() {
     assert_promises(&mut world);
 }
 
-/// Makes the first `refusal_count` HTLCs that `refuser` receives with at least `min_upfront_fee` fail as `node_overloaded`.
-fn refuse_attempts(world: &mut World, refuser: NodeIndex, min_upfront_fee: Msat, mut refusal_count: usize) {
+/// Makes the first `refusal_count` HTLCs that `refuser` receives with at least `min_upfront_fee` fail with `code`.
+pub fn refuse_attempts(
+    world: &mut World,
+    refuser: NodeIndex,
+    min_upfront_fee: Msat,
+    mut refusal_count: usize,
+    code: FailureCode,
+) {
     let (keyring, mut packets) = (world.get_keyring(refuser), std::collections::HashMap::new());
     world.set_interceptor(move |_, envelope| {
         match &mut envelope.payload {
@@ -279,7 +285,7 @@ fn refuse_attempts(world: &mut World, refuser: NodeIndex, min_upfront_fee: Msat,
                 for (add, routing) in update.delta.adds.iter().zip(&mut update.routing) {
                     if refusal_count > 0 && (add.upfront_fee >= min_upfront_fee || !packets.is_empty()) {
                         let secret = routing.onion.peel(&keyring, &add.htlc.lock.hash).unwrap().secret;
-                        packets.insert(add.htlc.id, FailurePacket::new(&secret, FailureCode::NodeOverloaded));
+                        packets.insert(add.htlc.id, FailurePacket::new(&secret, code));
                         (routing.headroom, refusal_count) = ([0; 4], refusal_count - 1);
                     }
                 }
@@ -295,7 +301,7 @@ fn refuse_attempts(world: &mut World, refuser: NodeIndex, min_upfront_fee: Msat,
     });
 }
 
-fn sum_earnings(world: &World, node: NodeIndex) -> Msat {
+pub fn sum_earnings(world: &World, node: NodeIndex) -> Msat {
     get_totals(world, node).success_fee_earned_msat + get_totals(world, node).upfront_fee_earned_msat
 }
 
@@ -303,7 +309,7 @@ fn sum_earnings(world: &World, node: NodeIndex) -> Msat {
 fn only_forwarder_earns_less_than_its_fee_by_refusing_prepaid_attempts() {
     for refusal_count in 0..3 {
         let mut world = start_congested_network(false, |_| {});
-        refuse_attempts(&mut world, Q, PREPAYMENT, refusal_count);
+        refuse_attempts(&mut world, Q, PREPAYMENT, refusal_count, FailureCode::NodeOverloaded);
         let view = complete_payment(&mut world, PaymentOptions::default(), HoldAction::Settle, 0);
         assert_eq!(summarize_result(&view), (PaymentStatus::Settled, 2 + refusal_count as u32, None));
         world.run_for(1000);
@@ -315,7 +321,7 @@ fn only_forwarder_earns_less_than_its_fee_by_refusing_prepaid_attempts() {
 #[test]
 fn voucher_survives_a_restart_of_its_forwarder() {
     let mut world = start_congested_network(false, |_| {});
-    refuse_attempts(&mut world, Q, PREPAYMENT, 1);
+    refuse_attempts(&mut world, Q, PREPAYMENT, 1, FailureCode::NodeOverloaded);
     let invoice = create_invoice(&mut world, R, build_request(HoldAction::Settle, 0));
     pay_with_retries(&mut world, SENDER, &invoice).unwrap();
     world.run_for(50);
@@ -341,52 +347,4 @@ fn two_congested_channels_in_series_are_each_prepaid_once() {
     assert_eq!((view.attempt_count, view.upfront_fee_msat.0 / PREPAYMENT.0), (3, 2));
     assert!(view.success_fee_msat + view.upfront_fee_msat < Msat(3 * (SUCCESS_FEE + UPFRONT_FEE).0));
     assert_promises(&mut world);
-}
-
-#[test]
-fn forwarder_issues_a_voucher_only_for_a_prompt_failure_and_redeems_it_once() {
-    use sablewire_proto::{
-        crypto::Keyring,
-        onion::{HopPayload, OnionPacket},
-    };
-
-    for (hold_ms, expected_count) in [(0, 1), (1200, 0)] {
-        let mut world = start_congested_network(false, |_| {});
-        let (keyring, secret) = (world.get_keyring(Q), std::rc::Rc::new(std::cell::Cell::new(None)));
-        let (last_secret, receiver_keyring) = (secret.clone(), world.get_keyring(R));
-        world.set_interceptor(move |_, envelope| {
-            if let (Q, Payload::Peer(PeerMessage::Update(update))) = (envelope.target, &envelope.payload)
-                && let Some((add, routing)) = update.delta.adds.iter().zip(&update.routing).next()
-            {
-                last_secret.set(routing.onion.peel(&keyring, &add.htlc.lock.hash).map(|onion| onion.secret));
-            }
-            true
-        });
-        let options = build_options(&world, &PATH, None);
-        assert_eq!(complete_payment(&mut world, options, HoldAction::Fail, hold_ms).attempt_count, 2);
-
-        // The jammer, which has no quote, names that voucher in each of its onions.
-        let (keyring, id) = (world.get_keyring(Q), secret.get().unwrap().derive_voucher_id());
-        world.set_interceptor(move |_, envelope| {
-            if let (Q, Payload::Peer(PeerMessage::Update(update))) = (envelope.target, &mut envelope.payload) {
-                for (add, routing) in update.delta.adds.iter().zip(&mut update.routing) {
-                    let hash = add.htlc.lock.hash;
-                    let mut onion = routing.onion.peel(&keyring, &hash).unwrap();
-                    let last_payload = onion.next_packet.peel(&receiver_keyring, &hash).unwrap().payload;
-                    let HopPayload::Forward { voucher_id, .. } = &mut onion.payload else { panic!("Q forwards") };
-                    *voucher_id = id;
-                    let hops = [(keyring.onion_key(), onion.payload), (receiver_keyring.onion_key(), last_payload)];
-                    routing.onion = OnionPacket::build(&keyring, &hash.0, &hash, &hops).unwrap().0;
-                }
-            }
-            true
-        });
-        world.refusals.clear();
-        for _ in 0..3 {
-            let invoice = create_invoice(&mut world, R, build_request(HoldAction::Wait, 0));
-            pay_invoice(&mut world, &[JAMMER, Q, R], &invoice, None);
-            world.run_for(100);
-        }
-        assert_eq!(3 - world.refusals.len(), expected_count, "hold_ms {hold_ms}: {:?}", world.refusals);
-    }
 }

@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_proto::{
     Msat, Scid, Tick,
+    graph::ChannelPolicy,
+    lock::LockKind,
     prepayment::{MAX_VOUCHER_HOLD_MS, VoucherId},
 };
 
@@ -53,11 +55,13 @@ impl VoucherTable {
 }
 
 impl Switch {
-    /// Issues a voucher if the incoming HTLC `key` is prepaid, and its outgoing HTLC has failed promptly.
+    /// Issues a voucher if the incoming HTLC `key` is prepaid, and its outgoing HTLC has failed promptly. A plain lock gets
+    /// none, because its payer can still settle it, and the prepayment must then cover the late settle.
     pub(crate) fn issue_failure_voucher(&mut self, key: HtlcKey) {
         let circuits = &self.state.circuits;
         let successor = circuits.get_incoming(key).and_then(|incoming| circuits.find_successor(key, incoming));
         if let Some((outgoing_key, outgoing)) = successor
+            && outgoing.htlc.lock.hash.kind() != LockKind::Plain
             && self.context.clock.measure_uptime_since(outgoing.added_at) <= MAX_VOUCHER_HOLD_MS
         {
             self.issue_voucher(key, outgoing_key.scid, (outgoing.htlc.amount, outgoing.htlc.lock.expiry), Msat::ZERO);
@@ -69,11 +73,14 @@ impl Switch {
     pub(crate) fn issue_voucher(&mut self, key: HtlcKey, scid: Scid, (amount, expiry): (Msat, Tick), passed_fee: Msat) {
         let Some(incoming) = self.state.circuits.get_incoming(key) else { return };
         let own_fee = incoming.unbooked_fee.unwrap_or_default().saturating_sub(passed_fee);
-        // Half of a prepayment suffices, because the sender may have used an earlier policy.
-        let min_fee = self.state.links.find(scid).map_or(Msat::ZERO, |link| {
-            let policy = &link.info().policy;
+        // Half of a prepayment suffices, under any policy that the sender may have used.
+        let compute_min_fee = |policy: &ChannelPolicy| {
             compute_required_fee(&self.context, policy, amount, expiry)
                 .saturating_add(Msat(policy.compute_prepayment(amount).0 / 2))
+        };
+        let min_fee = self.state.links.find(scid).map(|link| link.info()).map_or(Msat::ZERO, |info| {
+            let previous_fees = info.previous_policies.iter().map(|(policy, _)| compute_min_fee(policy));
+            previous_fees.fold(compute_min_fee(&info.policy), Msat::min)
         });
         if let Some(secret) = incoming.secret.filter(|_| own_fee > min_fee) {
             let voucher = Voucher { id: secret.derive_voucher_id(), amount: own_fee, issued_at: self.context.now() };

@@ -221,7 +221,7 @@ impl ActivePayment {
         let success_fee = plan.amount() - plan.get_delivered_amount();
         let (hop_ids, PricedRoute { hops, amount, expiry, upfront_fee, prepayments, .. }) =
             (plan.list_hops(), plan.route);
-        self.quote_history.vouchers.record_route(&hops, prepayments);
+        self.quote_history.vouchers.record_route(&hops, prepayments, plan.lock_hash.kind());
         let (onion, secrets) = onion.map_err(|hop_index| self.exclude_channel(hops[hop_index].scid, "no_route"))?;
         let routing = AddRouting { is_endorsed: self.terms.is_endorsed, headroom: self.terms.headroom.0, onion };
         let lock = HashLock { hash: plan.lock_hash, expiry };

@@ -141,9 +141,10 @@ impl ActivePayment {
         failure: Failure,
     ) -> Option<Step> {
         let (now, hop_index) = (Timestamp(context.now().0), failure.hop_index + 1);
+        let is_covered = self.quote_history.vouchers.is_attempt_covered(attempt);
         self.quote_history.vouchers.record_failure(context.now(), attempt, failure);
         if !attempt.prepayments.is_empty() {
-            self.quote_history.lost_attempt_count += 1;
+            self.quote_history.lost_attempt_count += u32::from(!is_covered);
             self.record_lost_prepayments(now, router, attempt, failure);
         }
         let (quote, &hop @ (scid, _)) = failure.quote.zip(attempt.hops.get(hop_index))?;

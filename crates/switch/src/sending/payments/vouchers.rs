@@ -2,6 +2,7 @@
 
 use sablewire_proto::{
     Msat,
+    lock::LockKind,
     onion::{Failure, FailureCode},
     prepayment::MAX_VOUCHER_HOLD_MS,
 };
@@ -19,15 +20,23 @@ pub(crate) struct Vouchers {
     pub(super) unredeemed: Vec<Voucher>,
     /// What the last attempt has prepaid to the payer of each hop. It is empty if that is nothing.
     prepaid_amounts: Vec<Msat>,
+    /// The last attempt has a plain lock, for which only a refusal leaves a voucher.
+    has_plain_lock: bool,
     pub(super) planned_at: NodeTime,
 }
 
 impl Vouchers {
-    pub(super) fn record_route(&mut self, hops: &[RouteHop], prepayments: Prepayments) {
+    pub(super) fn record_route(&mut self, hops: &[RouteHop], prepayments: Prepayments, lock_kind: LockKind) {
+        self.has_plain_lock = lock_kind == LockKind::Plain;
         self.prepaid_amounts.clear();
         if !prepayments.is_empty() {
             self.prepaid_amounts.extend(hops.windows(2).map(|hops| hops[1].measure_prepayment(&hops[0])));
         }
+    }
+
+    /// Returns whether vouchers have covered all prepayments of `attempt`, which is the last one.
+    pub(super) fn is_attempt_covered(&self, attempt: &Attempt) -> bool {
+        attempt.part_amount.is_none() && self.prepaid_amounts.iter().all(|amount| *amount == Msat::ZERO)
     }
 
     /// Drops the vouchers that `attempt` may have redeemed, and adds those that its forwarders must have issued.
@@ -41,7 +50,8 @@ impl Vouchers {
         let is_prompt = now.ms_since(self.planned_at) + HOLD_MARGIN_MS <= MAX_VOUCHER_HOLD_MS;
         for (hop_index, &(_, forwarder)) in attempt.hops[..attempt.hops.len() - 1].iter().enumerate() {
             let is_forwarded = !is_refusal || hop_index < failure.hop_index;
-            let is_issued = is_refusal && hop_index <= failure.hop_index && (is_prompt || !is_forwarded);
+            let is_issued =
+                is_refusal && hop_index <= failure.hop_index && (!is_forwarded || (is_prompt && !self.has_plain_lock));
             let amount = prepaid_amounts.get(hop_index).copied().unwrap_or_default();
             match self.unredeemed.iter().position(|voucher| voucher.forwarder == forwarder) {
                 Some(position) if is_forwarded => _ = self.unredeemed.swap_remove(position),
