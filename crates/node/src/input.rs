@@ -41,7 +41,10 @@ pub enum Input {
         is_unreachable: bool,
     },
     /// It does not wait behind the API calls that caused it.
-    PaymentJob(PaymentJobOutcome),
+    PaymentJob {
+        outcome: PaymentJobOutcome,
+        is_last: bool,
+    },
     Graph(Box<sablewire_graph::GraphChange>),
     Ledger(Box<ClientEvent>),
 }

@@ -291,7 +291,7 @@ impl Driver {
     /// While the payment jobs are behind, the calls wait. Each job still admits one, so that retries cannot starve them.
     fn compute_call_limit(&self, batch: &[Input]) -> usize {
         if self.switch.has_job_backlog() {
-            batch.iter().filter(|input| matches!(input, Input::PaymentJob(_))).count()
+            batch.iter().filter(|input| matches!(input, Input::PaymentJob { .. })).count()
         } else if self.switch.has_waiting_payments() {
             MAX_QUEUED_CALL_COUNT
         } else {
@@ -371,7 +371,9 @@ impl Driver {
     fn handle_input(&mut self, input: Input) {
         match input {
             Input::DialEnded { peer, is_unreachable } => self.end_dial(peer, is_unreachable),
-            Input::PaymentJob(outcome) => self.payment_workers.finish_job(&mut self.switch, outcome),
+            Input::PaymentJob { outcome, is_last } => {
+                self.payment_workers.finish_job(&mut self.switch, outcome, is_last)
+            }
             Input::Graph(change) => self.apply_graph_change(*change),
             _ if self.network.is_isolated() => {}
             Input::PeerConnected(candidate) => self.adopt_connection(candidate),

@@ -8,10 +8,11 @@ use crate::{affinity::CORE_COUNT, input::Input};
 /// Four threads build about 100,000 onions a second, which is more than the driver can send.
 const MAX_FAST_JOB_COUNT: usize = 4;
 pub const MAX_PAYMENT_WORKER_COUNT: usize = MAX_FAST_JOB_COUNT + MAX_FAST_JOB_COUNT.div_ceil(2);
-/// Fewer attempts are not divided among threads. This many take about a millisecond.
-const MIN_FAST_ATTEMPT_COUNT: usize = 24;
-const MAX_FAST_ATTEMPT_COUNT: usize = 256;
-const MAX_SLOW_ATTEMPT_COUNT: usize = 16;
+/// The attempts of one job, by `JobKind`. A thread reports each of its jobs by itself, so that the hops of a route work on
+/// different attempts at the same time.
+const JOB_ATTEMPT_COUNTS: [usize; 2] = [32, 4];
+/// The most jobs that a thread takes at once.
+const MAX_THREAD_JOB_COUNTS: [usize; 2] = [8, 4];
 
 pub struct PaymentWorkers {
     inputs: mpsc::Sender<Input>,
@@ -28,19 +29,27 @@ impl PaymentWorkers {
         for kind in [JobKind::Fast, JobKind::Slow] {
             while let queued_count @ 1.. = switch.count_queued_attempts(kind)
                 && let idle_count @ 1.. = compute_thread_count(kind) - self.running_counts[kind as usize]
-                // A thread finishes at most one job in a cycle, so the jobs must grow with the cycles.
-                && let attempt_count = queued_count.div_ceil(idle_count)
-                && let Some(job) = switch.start_payment_job(kind, limit_attempt_count(kind, attempt_count))
             {
+                // A thread is started at most once in a cycle, so its share must grow with the cycles.
+                let attempt_count = JOB_ATTEMPT_COUNTS[kind as usize];
+                let job_count =
+                    queued_count.div_ceil(idle_count * attempt_count).min(MAX_THREAD_JOB_COUNTS[kind as usize]);
+                let jobs = Vec::from_iter((0..job_count).map_while(|_| switch.start_payment_job(kind, attempt_count)));
                 self.running_counts[kind as usize] += 1;
                 let inputs = self.inputs.clone();
-                task::spawn_blocking(move || _ = inputs.blocking_send(Input::PaymentJob(job.run())));
+                task::spawn_blocking(move || {
+                    for (remaining_count, job) in (0..jobs.len()).rev().zip(jobs) {
+                        _ = inputs
+                            .blocking_send(Input::PaymentJob { outcome: job.run(), is_last: remaining_count == 0 });
+                    }
+                });
             }
         }
     }
 
-    pub fn finish_job(&mut self, switch: &mut Switch, outcome: PaymentJobOutcome) {
-        self.running_counts[outcome.kind as usize] -= 1;
+    /// `is_last` is set if the job's thread has no further one.
+    pub fn finish_job(&mut self, switch: &mut Switch, outcome: PaymentJobOutcome, is_last: bool) {
+        self.running_counts[outcome.kind as usize] -= usize::from(is_last);
         switch.finish_payment_job(outcome);
     }
 }
@@ -49,11 +58,4 @@ fn compute_thread_count(kind: JobKind) -> usize {
     // One core is left to the driver.
     let thread_count = (*CORE_COUNT - 1).clamp(1, MAX_FAST_JOB_COUNT);
     if kind == JobKind::Fast { thread_count } else { thread_count.div_ceil(2) }
-}
-
-fn limit_attempt_count(kind: JobKind, attempt_count: usize) -> usize {
-    match kind {
-        JobKind::Fast => attempt_count.clamp(MIN_FAST_ATTEMPT_COUNT, MAX_FAST_ATTEMPT_COUNT),
-        JobKind::Slow => attempt_count.min(MAX_SLOW_ATTEMPT_COUNT),
-    }
 }
