@@ -16,10 +16,19 @@ const MAX_AGE_MS: u64 = 600_000;
 const FULL_LOAD_PENALTY: f32 = 16.0;
 /// The penalty, in hops, of a channel whose slots or in-flight cap the own attempts exhaust.
 const EXHAUSTED_PENALTY: f32 = 32.0;
+const START_PERIOD_MS: u64 = 1000;
+
+/// A forwarder refuses most attempts that one sender adds beyond this.
+pub(crate) fn compute_burst_limit(max_htlc_count: u16) -> u32 {
+    (u32::from(max_htlc_count) * 4).div_ceil(5)
+}
 
 #[derive(Clone, Copy)]
 pub(crate) struct Load {
-    pub htlc_count: u32,
+    htlc_count: u32,
+    /// The attempts that have started in the period before `last_period`, and in that one.
+    start_counts: [u32; 2],
+    last_period: u32,
     pub amount: Msat,
     max_htlc_count: u16,
     max_in_flight: Msat,
@@ -41,7 +50,27 @@ pub(crate) struct InFlightTable {
     pruned_at: Timestamp,
 }
 
+fn compute_period(now: Timestamp) -> u32 {
+    (now.0 / START_PERIOD_MS) as u32
+}
+
 impl Load {
+    /// Returns how many more attempts a burst should start.
+    pub fn count_free_slots(&self, now: Timestamp) -> u32 {
+        // Held attempts are no part of a burst.
+        let burst_count = self.htlc_count.min(self.get_start_counts(now).iter().sum());
+        let free_count = u32::from(self.max_htlc_count).saturating_sub(self.htlc_count);
+        free_count.min(compute_burst_limit(self.max_htlc_count).saturating_sub(burst_count))
+    }
+
+    fn get_start_counts(&self, now: Timestamp) -> [u32; 2] {
+        match compute_period(now).wrapping_sub(self.last_period) {
+            0 => self.start_counts,
+            1 => [self.start_counts[1], 0],
+            _ => [0; 2],
+        }
+    }
+
     /// Returns what this load adds, in hops, to the cost of one more HTLC of `amount`.
     pub fn compute_penalty(&self, amount: f32) -> f32 {
         let slot_share = self.htlc_count as f32 / f32::from(self.max_htlc_count);
@@ -74,9 +103,18 @@ impl InFlightTable {
                 *self.channel_counts.entry(pair).or_default() += 1;
                 let policy = graph.find_edge(pair, scid).map(|(_, edge)| edge.to_policy()).unwrap_or_default();
                 let (max_htlc_count, max_in_flight) = (policy.max_htlc_count, policy.max_in_flight_msat);
-                Load { htlc_count: 0, amount: Msat::ZERO, max_htlc_count, max_in_flight }
+                Load {
+                    htlc_count: 0,
+                    start_counts: [0; 2],
+                    last_period: 0,
+                    amount: Msat::ZERO,
+                    max_htlc_count,
+                    max_in_flight,
+                }
             });
             (load.htlc_count, load.amount) = (load.htlc_count + 1, load.amount.saturating_add(amount));
+            let [previous_count, current_count] = load.get_start_counts(now);
+            (load.start_counts, load.last_period) = ([previous_count, current_count + 1], compute_period(now));
         }
         self.attempts.insert(id, Attempt { hops, amount, started_at: now });
     }

@@ -4,6 +4,7 @@
 
 use foldhash::HashMap;
 use sablewire_proto::{Scid, Timestamp};
+use smallvec::SmallVec;
 
 use crate::knowledge::{Hop, Pair, limit_entry_count, remap_pair};
 
@@ -66,7 +67,8 @@ struct Bounds {
 #[derive(Clone, Default)]
 pub(crate) struct LiquidityTable {
     /// Empty unless a failure is remembered, so that a node whose payments succeed spends no memory or lookups.
-    entries: HashMap<Pair, Vec<(Scid, Bounds)>>,
+    /// A busy sender copies it often, so an entry with one channel has no allocation.
+    entries: HashMap<Pair, SmallVec<[(Scid, Bounds); 1]>>,
     last_failure_at: Timestamp,
     /// The share of recent hops that lacked the balance, among those for which no bound predicted the result.
     failure_rate: f32,
@@ -254,7 +256,7 @@ impl LiquidityTable {
 
     fn insert_entry(&mut self, (pair, scid): Hop) -> &mut Bounds {
         limit_entry_count(&mut self.entries, |channels| channels.iter().map(|(_, bounds)| bounds.updated_at()).max());
-        let channels = self.entries.entry(pair).or_insert_with(|| Vec::with_capacity(1));
+        let channels = self.entries.entry(pair).or_default();
         let index = channels.iter().position(|entry| entry.0 == scid).unwrap_or_else(|| {
             if channels.len() == MAX_PARALLEL_COUNT {
                 channels.remove(0);

@@ -148,7 +148,7 @@ impl Router {
                 log.defer_search(&scorer, Operation::Split { route: route.clone(), max_part_count })
             });
         // A split may use a channel that has just failed, so it must know of that failure.
-        self.copy_cache.is_outdated |= is_deferred;
+        self.copy_cache.is_outdated |= is_deferred && self.copy_cache.lacks_failure;
         plan_parts(&scorer, route, if is_deferred { 1 } else { max_part_count })
     }
 
@@ -215,6 +215,7 @@ impl Router {
     /// Learns from an attempt to deliver `amount` over `hops`, which holds each channel with its payee.
     pub fn record_attempt(&mut self, now: Timestamp, hops: &[(Scid, NodeId)], amount: Msat, outcome: AttemptOutcome) {
         self.knowledge.remove_expired(now);
+        self.copy_cache.lacks_failure |= outcome != AttemptOutcome::Settled;
         let observed_hop_count = match outcome {
             AttemptOutcome::Settled => hops.len(),
             AttemptOutcome::InsufficientBalance { hop_index } => hop_index + 1,

@@ -50,8 +50,10 @@ pub struct RouterCopy {
 #[derive(Default)]
 pub(crate) struct CopyCache {
     copy: Option<Arc<RouterCopy>>,
-    /// A result from `copy` has turned out to be outdated.
+    /// The next search needs a new one.
     pub is_outdated: bool,
+    /// An attempt has failed since.
+    pub lacks_failure: bool,
 }
 
 impl Router {
@@ -60,17 +62,21 @@ impl Router {
     where
         I: Iterator<Item = (Scid, FirstHop)>,
     {
-        let CopyCache { copy, is_outdated } = std::mem::take(&mut self.copy_cache);
-        let copy = match copy.filter(|copy| copy.graph.revision == self.graph.revision) {
-            Some(copy) if !is_outdated && now.ms_since(copy.created_at) < MAX_COPY_AGE_MS => copy,
-            previous => Arc::new(RouterCopy {
-                graph: previous.map_or_else(|| Arc::new(self.graph.clone()), |copy| Arc::clone(&copy.graph)),
-                knowledge: self.knowledge.copy_for_search(),
-                first_hops: Arc::new(list_first_hops().collect()),
-                created_at: now,
-            }),
-        };
-        Arc::clone(self.copy_cache.copy.insert(copy))
+        let previous = self.copy_cache.copy.as_ref().filter(|copy| copy.graph.revision == self.graph.revision);
+        if let Some(copy) = previous
+            && !self.copy_cache.is_outdated
+            && now.ms_since(copy.created_at) < MAX_COPY_AGE_MS
+        {
+            return Arc::clone(copy);
+        }
+        let copy = Arc::new(RouterCopy {
+            graph: previous.map_or_else(|| Arc::new(self.graph.clone()), |copy| Arc::clone(&copy.graph)),
+            knowledge: self.knowledge.copy_for_search(),
+            first_hops: Arc::new(list_first_hops().collect()),
+            created_at: now,
+        });
+        self.copy_cache = CopyCache { copy: Some(Arc::clone(&copy)), ..CopyCache::default() };
+        copy
     }
 }
 

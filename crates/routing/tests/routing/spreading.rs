@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use sablewire_proto::{Msat, NodeId, Timestamp, graph::ChannelPolicy};
+use sablewire_proto::{Msat, NodeId, Scid, Timestamp, graph::ChannelPolicy};
 use sablewire_routing::{RouteQuery, Router};
 
 use crate::{build_query, build_router, find_scids};
@@ -54,4 +54,28 @@ fn idle_senders_choose_differently_among_parallel_channels_and_equal_routes() {
         let sender_count = (10..210).filter(uses_first_channel).count();
         assert!((70..=130).contains(&sender_count), "{sender_count} of 200 senders on {core:?}");
     }
+}
+
+#[test]
+fn burst_leaves_a_fifth_of_the_slots_unless_the_attempts_are_held() {
+    let policy = ChannelPolicy { max_htlc_count: 100, ..Default::default() };
+    let mut router = build_router(&[([0, 1], policy)]);
+    let (route, source) = (router.find_route(&build_query(0, 1)).unwrap(), NodeId([0; 32]));
+    let mut next_id = 0;
+    for (time_ms, expected_count) in [(1000, 80), (2500, 80), (9000, 100)] {
+        while router.find_busy_channel(Timestamp(time_ms), next_id, &source, &route).is_none() {
+            router.start_attempt(Timestamp(time_ms), next_id, source, &[(Scid(1), NodeId([1; 32]))], Msat(1));
+            next_id += 1;
+        }
+        assert_eq!(next_id, expected_count, "at {time_ms} ms");
+    }
+    let (now, mut woken_ids) = (Timestamp(9000), Vec::new());
+    for id in [103, 101, 102] {
+        router.queue_for_slot(id, router.find_busy_channel(now, id, &source, &route).unwrap());
+    }
+    (0..2).for_each(|id| router.finish_attempt(id));
+    assert!(router.find_busy_channel(now, 104, &source, &route).is_some_and(|channel| !channel.is_full));
+    router.release_slot_waiters(now, |id| woken_ids.push(id));
+    assert_eq!(woken_ids, [101, 102]);
+    assert!(router.find_busy_channel(now, 101, &source, &route).is_none());
 }

@@ -28,9 +28,8 @@ impl ResultWriter {
         self.onion_jobs.drain(..).rev().for_each(|job| switch.finish_payment_job(job.run()));
         let commit = switch.commit(is_forced);
         self.jobs.extend(std::iter::from_fn(|| switch.start_archive_job()));
-        for kind in [JobKind::Fast, JobKind::Slow] {
-            self.onion_jobs.extend(std::iter::from_fn(|| switch.start_payment_job(kind, 2)));
-        }
+        self.onion_jobs.extend(std::iter::from_fn(|| switch.start_payment_job(JobKind::Fast, 2)));
+        self.onion_jobs.extend(switch.start_payment_job(JobKind::Slow, 2));
         commit
     }
 }

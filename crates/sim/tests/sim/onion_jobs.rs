@@ -1,7 +1,7 @@
-//! Payments whose onions are built between two cycles.
+//! Payments whose routes are searched and whose onions are built between two cycles.
 
-use sablewire_api::{HoldAction::Settle, PaymentStatus};
-use sablewire_proto::PaymentHash;
+use sablewire_api::{HoldAction::Settle, PaymentOptions, PaymentStatus};
+use sablewire_proto::{Msat, PaymentHash, invoice::Invoice};
 use sablewire_scenario::FaultAction::{Kill, Pause};
 use sablewire_sim::World;
 
@@ -57,4 +57,49 @@ fn payment_without_a_route_outlasts_the_loss_of_its_search() {
         assert_promises(&mut world);
         assert_eq!(get_totals(&world, A).outgoing_add_count, 1, "{fault:?}");
     }
+}
+
+/// The send window does not delay a payment with a hold.
+fn create_unwindowed_invoices(world: &mut World, count: usize) -> Vec<Invoice> {
+    (0..count).map(|_| create_invoice(world, C, build_request(Settle, 1))).collect()
+}
+
+/// A route under the fee limit needs the exact search, of which the simulator runs two in a cycle.
+#[test]
+fn slow_searches_delay_no_other_payment_and_are_skipped_in_an_overload() {
+    const SLOW_COUNT: usize = 400;
+    let mut world = start_line_with_jobs();
+    let invoices = create_unwindowed_invoices(&mut world, SLOW_COUNT + 1);
+    let payment_hash = invoices[SLOW_COUNT].payment_hash;
+    world.execute_command(A, |switch| {
+        for (index, invoice) in invoices.into_iter().enumerate() {
+            let options =
+                PaymentOptions { fee_limit_msat: (index < SLOW_COUNT).then_some(Msat(1)), ..Default::default() };
+            switch.send_payment(invoice, options).unwrap();
+        }
+    });
+    wait_for_status(&mut world, A, payment_hash, PaymentStatus::Settled);
+    assert!(world.resolved_payments.len() < SLOW_COUNT / 10);
+    world.run_for(5000);
+    let count_failures = |reason| {
+        world.resolved_payments.iter().filter(|(_, _, view)| view.failure_reason.as_deref() == Some(reason)).count()
+    };
+    let counts = ["fee_limit_exceeded", "node_overloaded"].map(count_failures);
+    assert!(counts[0] > 0 && counts[1] > 0 && counts[0] + counts[1] == SLOW_COUNT, "counts {counts:?}");
+    assert_promises(&mut world);
+}
+
+#[test]
+fn switch_reports_a_backlog_instead_of_building_the_onions_itself() {
+    let mut world = start_line_with_jobs();
+    let invoices = create_unwindowed_invoices(&mut world, 600);
+    world.execute_command(A, |switch| {
+        invoices.into_iter().for_each(|invoice| _ = switch.send_payment(invoice, Default::default()).unwrap());
+    });
+    assert!(world.find_switch(A).unwrap().has_job_backlog());
+    assert_eq!(get_totals(&world, A).outgoing_add_count, 0);
+    world.run_for(2000);
+    assert!(!world.find_switch(A).unwrap().has_job_backlog());
+    assert_eq!(world.resolved_payments.len(), 600);
+    assert_promises(&mut world);
 }

@@ -89,6 +89,19 @@ fn burst_beyond_the_slots_of_its_only_route_settles() {
 }
 
 #[test]
+fn burst_waits_in_order_for_the_slots_that_it_has_filled() {
+    for onion_job_delay_us in [None, Some(1000)] {
+        let mut world = start_network(&[[A, B], [B, C]], |config| config.onion_job_delay_us = onion_job_delay_us);
+        replace_link(&mut world, [B, C], 40, None);
+        (0..2000).for_each(|_| start_payment(&mut world, [A, C]));
+        assert_all_settle(&mut world, 2000);
+        assert_eq!(get_totals(&world, A).outgoing_add_count, 2000, "an attempt was refused");
+        let is_in_order = |(view, position): (&PaymentView, u64)| view.index.abs_diff(position) < 483;
+        assert!(list_results(&world).zip(0..).all(is_in_order), "onion_job_delay_us {onion_job_delay_us:?}");
+    }
+}
+
+#[test]
 fn burst_that_fills_the_queue_loses_no_accepted_payment() {
     let mut world = start_bottleneck_network();
     let mut payment_count = offer_load(&mut world, 2 * CAPACITY, 400);

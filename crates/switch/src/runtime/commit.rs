@@ -67,7 +67,7 @@ impl Switch {
         while let Some(key) = self.state.own_settles.pop_durable_key(&self.context.outbox) {
             self.advance_outgoing(key);
         }
-        self.router.release_slot_waiters(|index| self.context.waits.wake(Task::Payment { index }));
+        self.router.release_slot_waiters(Timestamp(now.0), |index| self.context.waits.wake(Task::Payment { index }));
         self.run_ready_tasks();
         self.state.links.flush_delayed_removals(&self.context, self.context.outbox.is_commit_required());
         while let Some(scid) = self.state.links.pop_urgent() {

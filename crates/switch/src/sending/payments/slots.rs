@@ -2,7 +2,7 @@
 //!
 //! An attempt on such a channel would cost an onion, and be refused.
 
-use sablewire_proto::onion::FailureCode;
+use sablewire_proto::{Timestamp, onion::FailureCode};
 use sablewire_routing::Router;
 
 use super::{OutboundPayments, attempt::Step, overload::BURST_DURATION_MS, route::PricedRoute};
@@ -23,7 +23,7 @@ impl OutboundPayments {
         route: &PricedRoute,
     ) -> Option<Step> {
         let active = self.get_active(index).filter(|active| active.is_in_burst && active.is_windowed())?;
-        let channel = router.find_busy_channel(index, &context.node_id, &route.hops)?;
+        let channel = router.find_busy_channel(Timestamp(context.now().0), index, &context.node_id, &route.hops)?;
         let age_ms = context.now().ms_since(active.deadline_terms.requested_at);
         let timeout_ms = active.deadline_terms.timeout_seconds.map_or(u64::MAX, |seconds| u64::from(seconds) * 1000);
         let end_ms = match age_ms {
