@@ -19,8 +19,9 @@ pub(crate) struct Exposure {
     pub endorsed_count: f64,
     pub endorsed_fees_msat: f64,
     pub own_payment_count: f64,
-    /// The long HTLCs, and those of them with a slot in the reserve and a rank for the protected share.
+    /// The long HTLCs, those of them with a slot in the reserve, and those that also have a rank for the protected share.
     pub long_count: f64,
+    pub priced_long_count: f64,
     pub protected_long_count: f64,
     pub locked_credit: f64,
     pub allowance_cost: f64,
@@ -57,6 +58,7 @@ impl Exposure {
             self.long_count += sign;
             let is_in_reserve = grant.bucket != Bucket::General && !grant.excess.is_liquidity_only;
             let is_protected = is_in_reserve && f64::from(grant.get_slot_rank()) <= TUNING.max_protected_rank;
+            self.priced_long_count += sign * f64::from(is_in_reserve);
             self.protected_long_count += sign * f64::from(is_protected);
         }
         if grant.incoming_channel_id.is_none() {
@@ -117,9 +119,11 @@ impl Occupancy {
         self.pending_htlcs.get(&pair).map_or(&PendingHtlcs::EMPTY, |pending| pending)
     }
 
-    pub fn record_fulfill(&mut self, pair: Pair) {
+    /// `find_served_time` returns the time of the fulfill unless it is tiny. It is called only while the pair has other HTLCs.
+    pub fn record_fulfill(&mut self, pair: Pair, find_served_time: impl FnOnce() -> Option<u64>) {
         if let Some(pending) = self.pending_htlcs.get_mut(&pair) {
             pending.record_fulfill();
+            pending.served_at_ms = find_served_time().or(pending.served_at_ms);
         }
     }
 }

@@ -9,6 +9,7 @@
 use crate::{
     signal::Rank,
     stall::Progress,
+    tuning::TUNING,
     types::{Grant, RankClasses, Request},
     usage::{Change, Usage},
 };
@@ -23,11 +24,17 @@ pub(crate) struct PendingHtlcs {
     class_sums: [[u64; CLASS_COUNT]; 2],
     all_progress: Progress,
     endorsed_progress: Progress,
+    /// The last fulfill that was not tiny, since the pair last had no pending HTLC.
+    pub served_at_ms: Option<u64>,
 }
 
 impl PendingHtlcs {
-    pub const EMPTY: Self =
-        Self { class_sums: [[0; CLASS_COUNT]; 2], all_progress: Progress::EMPTY, endorsed_progress: Progress::EMPTY };
+    pub const EMPTY: Self = Self {
+        class_sums: [[0; CLASS_COUNT]; 2],
+        all_progress: Progress::EMPTY,
+        endorsed_progress: Progress::EMPTY,
+        served_at_ms: None,
+    };
 
     pub fn apply_change(&mut self, change: Change, grant: &Grant) {
         let sizes = compute_sizes(grant.amount_msat);
@@ -44,6 +51,10 @@ impl PendingHtlcs {
     pub fn record_fulfill(&mut self) {
         self.all_progress.record_fulfill();
         self.endorsed_progress.record_fulfill();
+    }
+
+    pub fn has_customers(&self, now_ms: u64) -> bool {
+        self.served_at_ms.is_some_and(|time_ms| now_ms.saturating_sub(time_ms) as f64 <= TUNING.customer_window_ms)
     }
 
     /// Returns the lowest rank, no lower than the received one, that the pair's HTLCs leave for `request`. `stall`

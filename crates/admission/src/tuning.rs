@@ -33,6 +33,14 @@ pub(crate) struct Tuning {
     /// The further allowance that the whole reserve of slots, and that of liquidity, would cost at that level.
     pub allowance_per_slot_reserve: f64,
     pub allowance_per_reserve: f64,
+    /// Above this many slots, `allowance_per_slot` falls in inverse proportion. A jam of such a reserve must prepay.
+    pub small_slot_count: f64,
+    /// Below this part of the liquidity reserve, `allowance_per_amount` falls with the square root of the amount.
+    pub small_portion: f64,
+    /// Above this multiple of the typical amount, the prices for liquidity grow in proportion, by at most the other two factors.
+    pub large_amount_factor: f64,
+    pub max_size_allowance_factor: f64,
+    pub max_size_collateral_factor: f64,
     /// Slots cost less collateral than liquidity, where one HTLC can spend all of a reputation before its pair stalls.
     pub slot_collateral_factor: f64,
     /// The discount for a sender within its fair share of what is free. It ends at this multiple of that share.
@@ -75,6 +83,8 @@ pub(crate) struct Tuning {
     pub stall_tolerance_ms: f64,
     /// The pending HTLCs beyond the usual ones that add 1 to the backlog factor of an idle channel.
     pub backlog_step_count: f64,
+    /// A pair serves customers for this long after a fulfill that is not tiny.
+    pub customer_window_ms: f64,
     /// This many of a pair's unsettled HTLCs do not raise its rank, because honest settles are batched.
     pub usual_unsettled_count: u64,
 
@@ -167,6 +177,11 @@ pub(crate) const TUNING: Tuning = Tuning {
     allowance_per_amount: 2.5,
     allowance_per_slot_reserve: 27.0,
     allowance_per_reserve: 128.0,
+    small_slot_count: 145.0,
+    small_portion: 0.005,
+    large_amount_factor: 8.0,
+    max_size_allowance_factor: 4.0,
+    max_size_collateral_factor: 8.0,
     slot_collateral_factor: 0.5,
     max_rank_discount: 4.0,
     routine_deviation_count: 4.0,
@@ -181,13 +196,14 @@ pub(crate) const TUNING: Tuning = Tuning {
     max_rank_stall: 16.0,
     max_allowance_stall: 4.0,
     max_collateral_stall: 32.0,
-    locked_backlog_weight: 2.0,
+    locked_backlog_weight: 3.0,
     newcomer_allowance: 1.0,
     small_collateral_share: 1.0 / 256.0,
     max_risk_factor: 256.0,
 
     stall_tolerance_ms: 10.0,
-    backlog_step_count: 8.0,
+    backlog_step_count: 5.0,
+    customer_window_ms: 3000.0,
     usual_unsettled_count: 8,
 
     min_prepaid_liquidity_share: 0.25,

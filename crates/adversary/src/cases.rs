@@ -156,6 +156,9 @@ pub fn list_cases() -> Vec<Case> {
     };
     // The longest hold that leaves a default claim deadline short.
     let renewed_pairs = Strategy { outcome: Outcome::Fail, hold_ms: 3500, jams_per_second: 300, ..settling_pairs };
+    // Its resets are not tiny, so its pairs seem to serve customers.
+    let usual_resets = Strategy { tactic: Tactic::ResetStalls, slot_amount_share: 0.05, ..renewed_pairs };
+    let few_pairs = Strategy { placement: Placement::Adjacent, source_count: 5, sink_count: 5, ..usual_resets };
     let uneven_fees = Workload { has_uneven_fees: true, mean_hold_ms: 200, ..unchanged };
     let make_infrequent = |workload| Workload { has_infrequent_customers: true, ..workload };
     let infrequent = make_infrequent(unchanged);
@@ -217,6 +220,27 @@ pub fn list_cases() -> Vec<Case> {
             "infrequent-settling-resets",
             &PREPAID[..1],
             Strategy { tactic: Tactic::ResetStalls, ..settling_pairs },
+            infrequent,
+        ),
+        (
+            "infrequent-settling-sybils",
+            &PREPAID[..1],
+            Strategy { source_count: 100, sink_count: 100, ..settling_pairs },
+            infrequent,
+        ),
+        ("infrequent-renewed-usual-resets", &PREPAID[..1], usual_resets, infrequent),
+        ("few-pairs-usual-resets", &PREPAID[..1], few_pairs, unchanged),
+        ("infrequent-few-pairs-usual-resets", &PREPAID[..1], few_pairs, infrequent),
+        (
+            "infrequent-usual-jams",
+            &PREPAID[..1],
+            Strategy { slot_amount_share: 0.5, purchase: Purchase::SlowImitation, ..settling_pairs },
+            infrequent,
+        ),
+        (
+            "infrequent-small-liquidity",
+            &PREPAID[..1],
+            Strategy { is_liquidity_jam: true, is_staged: true, max_amount_share: 0.01, ..many_pairs },
             infrequent,
         ),
         ("infrequent-liquidity", &ALL[..2], Strategy { is_liquidity_jam: true, ..many_pairs }, infrequent),

@@ -146,3 +146,23 @@ fn small_channel_takes_prepayments_only_after_a_jam() {
     grants.iter().for_each(|grant| node.resolve(grant, &resolution));
     assert_eq!(std::iter::from_fn(|| add_htlc(&mut node, &request, UNPAID).ok()).count(), 12);
 }
+
+/// Long HTLCs prepay once for the slots above 40%, which shorter ones take for free.
+#[test]
+fn long_htlcs_below_the_risen_general_limit_do_not_shut_out_newcomers() {
+    for free_count in [0, 194] {
+        let mut line = Line::new(PolicyKind::Headroom);
+        line.settle_payments(&[CUSTOMER, TARGET], 100);
+        let [mut node, ..] = line.0;
+        let short = Request { incoming: Some(build_link(NEWCOMER)), is_endorsed: false, ..build_request() };
+        let long = Request { is_endorsed: false, ..build_long_forward(NEWCOMER) };
+        (0..free_count).for_each(|_| _ = add_htlc(&mut node, &short, UNPAID).unwrap());
+        while node.evaluate(&long).is_ok() && add_htlc(&mut node, &long, PAID).is_ok() {}
+        while node.evaluate(&short).is_ok() && add_htlc(&mut node, &short, UNPAID).is_ok() {}
+
+        let newcomer = Request { incoming: Some(build_link(NEWCOMER + 1)), ..short };
+        let headroom = add_htlc(&mut node, &newcomer, PAID).unwrap().headroom;
+        let next_node = Admission::new(AdmissionConfig::default(), Reputation::default());
+        assert_eq!(next_node.evaluate(&Request { headroom, ..newcomer }).err(), None, "free_count {free_count}");
+    }
+}

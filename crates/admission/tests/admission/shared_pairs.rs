@@ -2,6 +2,7 @@
 
 mod known_issues;
 mod repeated_jams;
+mod shared_backlogs;
 
 use sablewire_admission::*;
 

@@ -1,3 +1,4 @@
+mod funded_jams;
 mod liquidity_reserve;
 
 use sablewire_admission::{AdmissionConfig, PolicyKind};

@@ -92,7 +92,7 @@ fn attacker_that_has_prepaid_on_other_routes_leaves_collateral_for_a_customer() 
     network.settle_payments(Route { receiver_id: 300, ..last_route }, 2000);
     network.settle_payments(last_route, 1500);
     network.settle_payments(Route { receiver_id: 51, ..first_route }, 1500);
-    network.jam_channel(0, 445);
+    network.jam_channel(0, 465);
     for code in (50..100).step_by(2) {
         _ = network.add_htlc(route, &Request { headroom: Headroom([24, code, u8::MAX, u8::MAX]), ..build_request() });
         _ = network.settle_payment(route);
