@@ -4,7 +4,7 @@ import hashlib
 from collections import Counter
 from collections.abc import Iterator
 
-from prepayments import find_variant
+from prepayments import match_variants
 from record import UNREVEALED_CLASSES, Checkpoint, Record
 from recorder import JsonObject
 from topology import CAPACITY_MSAT, Hop
@@ -22,16 +22,21 @@ def compare_totals(checkpoint: Checkpoint, name: str, expected: Counter[str]) ->
             yield from compare_values(f"{checkpoint.name}: {name} of {node}", actual, expected[node])
 
 
+def match_forwards(record: Record, checkpoint: Checkpoint, intent: JsonObject) -> list[list[list[Hop]]]:
+    """Return the hops of the attempt behind each forward of each payee on the route."""
+    histories = [checkpoint.get_forwards(hop) for hop in record.hops[intent["key"]]]
+    return match_variants(record.variants[intent["key"]], histories)
+
+
 def list_adds(record: Record, checkpoint: Checkpoint, intent: JsonObject) -> list[list[Hop]]:
     """List the attempts on each hop from its payer's history, or from its payee's if the payer lost data.
 
     The sender counts those of the first hop. One that its first forwarder has forgotten counts as not prepaid.
     """
-    variants = record.variants[intent["key"]]
-    hops = variants[0]
+    hops, matches = record.hops[intent["key"]], match_forwards(record, checkpoint, intent)
 
     def list_received(index: int) -> list[Hop]:
-        return [find_variant(variants, index, forward)[index] for forward in checkpoint.get_forwards(hops[index])]
+        return [variant[index] for variant in matches[index]]
 
     attempt_count = checkpoint.count_attempts(intent)
     adds = [(list_received(0) + [hops[0]] * attempt_count)[:attempt_count]]
@@ -39,8 +44,8 @@ def list_adds(record: Record, checkpoint: Checkpoint, intent: JsonObject) -> lis
         if hop.payer in checkpoint.nodes_with_data_loss:
             adds.append(list_received(index + 1))
         else:
-            forwards = (item for item in checkpoint.get_forwards(hops[index]) if item["status"] != "local_failed")
-            adds.append([find_variant(variants, index, forward)[index + 1] for forward in forwards])
+            attempts = zip(checkpoint.get_forwards(hops[index]), matches[index], strict=True)
+            adds.append([variant[index + 1] for forward, variant in attempts if forward["status"] != "local_failed"])
     return adds
 
 
@@ -94,7 +99,7 @@ def check_upfront_fees(record: Record) -> Iterator[str]:
                     continue
                 forwards = checkpoint.get_forwards(hop)
                 yield from compare_values(f"{prefix} forward count of {hop.payee}", len(forwards), len(adds[index]))
-                received = [find_variant(record.variants[intent["key"]], index, item)[index] for item in forwards]
+                received = [variant[index] for variant in match_forwards(record, checkpoint, intent)[index]]
                 yield from compare_values(f"{prefix} add list of {hop.payee}", Counter(received), Counter(adds[index]))
                 for forward, add in zip(forwards, received, strict=True):
                     expected_msat = add.upfront_msat if forward["status"] == "local_failed" else add.upfront_fee_msat

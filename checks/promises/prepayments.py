@@ -1,4 +1,4 @@
-"""The amounts that an attempt can have once hubs have quoted prepayments."""
+"""The amounts that an attempt can have once hubs have quoted prepayments, or kept one as a voucher."""
 
 import itertools
 from collections import defaultdict
@@ -17,6 +17,8 @@ class Quotes:
         """Read the successful `requests`. The history of `erased_nodes` can lack quotes, which then have no minimum."""
         self.erased_nodes = erased_nodes
         self.minimums_msat: defaultdict[tuple[str, str], set[int]] = defaultdict(set)
+        # The forwards that have not settled, by hub and amount.
+        self.failed_forwards: defaultdict[tuple[str, int], list[JsonObject]] = defaultdict(list)
         peers: dict[tuple[str, int], str] = {}
         for request in requests:
             node, path = request["node"], request["path"].partition("?")[0]
@@ -24,29 +26,61 @@ class Quotes:
                 peers.update({(node, item["scid"]): aliases.get(item["peer"], "") for item in request["response"]})
             elif path == "/v1/forwards":
                 for forward in request["response"]["items"]:
+                    if forward["status"] != "settled":
+                        self.failed_forwards[node, forward["amount_msat"]].append(forward)
                     refusal = forward["refusal"] if isinstance(forward["refusal"], dict) else {}
                     peer = peers.get((node, forward["outgoing_scid"]), "")
                     quotes = (refusal[rule] for rule in QUOTING_RULES if rule in refusal)
                     self.minimums_msat[node, peer].update(quote["min_prepayment_msat"] for quote in quotes)
 
     def list_variants(self, route: list[str], amount_msat: int) -> list[list[Hop]]:
-        """Return the hops for each combination of quotes on `route`. The first has no prepayment."""
+        """Return the hops for each combination of quotes and vouchers on `route`. The first has no prepayment."""
         options: list[list[dict[str, int]]] = []
         for hub, peer in itertools.pairwise(route[1:]):
             minimums_msat = self.minimums_msat[hub, peer] | ({0} if hub in self.erased_nodes & set(HUBS) else set())
             options.append([{}, *({hub: minimum_msat} for minimum_msat in sorted(minimums_msat))])
-        variants = (
-            tuple(compute_hops(route, amount_msat, {hub: value for quote in quotes for hub, value in quote.items()}))
-            for quotes in itertools.product(*options)
-        )
-        return [list(hops) for hops in dict.fromkeys(variants)]
+        quote_sets = [merge_choices(quotes) for quotes in itertools.product(*options)]
+        vouchers: dict[str, set[int]] = {hub: set() for hub in route[1:-1]}
+        while True:
+            choices = ([{}, *({hub: amount} for amount in sorted(amounts))] for hub, amounts in vouchers.items())
+            variants = [
+                compute_hops(route, amount_msat, quotes, merge_choices(voucher_choices))
+                for voucher_choices in itertools.product(*choices)
+                for quotes in quote_sets
+            ]
+            kept = {(hop.payee, hop.prepayment_msat) for hops in variants for hop in hops if self._is_kept(hop)}
+            if all(amount in vouchers[hub] for hub, amount in kept):
+                return [list(hops) for hops in dict.fromkeys(map(tuple, variants))]
+            for hub, amount in kept:
+                vouchers[hub].add(amount)
+
+    def _is_kept(self, hop: Hop) -> bool:
+        """Return whether the payee's history has a failed attempt with the prepayment of `hop`."""
+        forwards = self.failed_forwards.get((hop.payee, hop.amount_msat), [])
+        return hop.prepayment_msat > 0 and any(is_match(hop, forward) for forward in forwards)
 
 
-def find_variant(variants: list[list[Hop]], index: int, forward: JsonObject) -> list[Hop]:
-    """Return the variant whose hop `index` has caused `forward`, or the one without prepayments if none has."""
+def merge_choices(choices: Iterable[dict[str, int]]) -> dict[str, int]:
+    return {hub: value for choice in choices for hub, value in choice.items()}
 
-    def is_match(hop: Hop) -> bool:
-        fee_msat = hop.upfront_msat if forward["status"] == "local_failed" else hop.upfront_fee_msat
-        return bool((hop.amount_msat, fee_msat) == (forward["amount_msat"], forward["upfront_fee_msat"]))
 
-    return next((hops for hops in variants if is_match(hops[index])), variants[0])
+def is_match(hop: Hop, forward: JsonObject) -> bool:
+    fee_msat = hop.upfront_msat if forward["status"] == "local_failed" else hop.upfront_fee_msat
+    return bool((hop.amount_msat, fee_msat) == (forward["amount_msat"], forward["upfront_fee_msat"]))
+
+
+def match_variants(variants: list[list[Hop]], histories: list[list[JsonObject]]) -> list[list[list[Hop]]]:
+    """Return the variant of each forward in `histories`, which has one list for each hub, or the first if none matches.
+
+    A forward does not show the upfront fee that it has passed on, so the next hub's forward decides among its variants.
+    """
+    matches: list[list[list[list[Hop]]]] = [[]]
+    for index, forwards in reversed(list(enumerate(histories))):
+        successors = iter(matches[0])
+        hub_matches = []
+        for forward in forwards:
+            candidates = [hops for hops in variants if is_match(hops[index], forward)]
+            next_candidates = [] if forward["status"] == "local_failed" else next(successors, [])
+            hub_matches.append([hops for hops in candidates if hops in next_candidates] or candidates)
+        matches.insert(0, hub_matches)
+    return [[(candidates or variants)[0] for candidates in hub_matches] for hub_matches in matches[:-1]]

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 LEDGER = "ledger"
 HOST_DAEMON = "host"
@@ -58,6 +58,7 @@ class Hop:
     upfront_msat: int
     success_fee_msat: int
     upfront_fee_msat: int
+    prepayment_msat: int = field(default=0, compare=False)
 
 
 def find_route(sender: str, receiver: str, previous: str = "") -> list[str]:
@@ -71,22 +72,30 @@ def find_route(sender: str, receiver: str, previous: str = "") -> list[str]:
     return []
 
 
-def compute_hops(route: list[str], amount_msat: int, quotes: Mapping[str, int] | None = None) -> list[Hop]:
+def compute_hops(
+    route: list[str],
+    amount_msat: int,
+    quotes: Mapping[str, int] | None = None,
+    vouchers: Mapping[str, int] | None = None,
+) -> list[Hop]:
     """Compute each hop's amounts from the configured policies, for a receiver that gets `amount_msat`.
 
-    `quotes` has the minimum prepayment of each hub that is prepaid.
+    `quotes` has the minimum prepayment of each hub that is prepaid, and `vouchers` what each has kept of an earlier one.
     """
     hops = [Hop(route[-2], route[-1], amount_msat, 0, 0, 0)]
     upfront_msat = 0
     for index in range(len(route) - 2, 0, -1):
         success_fee_msat = BASE_FEE_MSAT[route[index]] + amount_msat * FEE_RATE_PPM // 10**6
         upfront_fee_msat = max(1, success_fee_msat // 100)
+        half_msat = math.ceil(success_fee_msat / 2)
+        voucher_msat = prepayment_msat = (vouchers or {}).get(route[index], 0)
         if quotes and route[index] in quotes:
-            half_msat = math.ceil(success_fee_msat / 2)
-            prepayment_msat = max(half_msat, quotes[route[index]])
-            upfront_fee_msat += prepayment_msat
-            success_fee_msat = max(0, success_fee_msat - prepayment_msat - half_msat // PREPAYMENT_DISCOUNT_DIVISOR)
+            prepayment_msat = max(half_msat, quotes[route[index]], voucher_msat)
+        upfront_fee_msat += prepayment_msat - voucher_msat
+        discount_msat = min(half_msat, prepayment_msat) // PREPAYMENT_DISCOUNT_DIVISOR
+        success_fee_msat = max(0, success_fee_msat - prepayment_msat - discount_msat)
         amount_msat += success_fee_msat
         upfront_msat += upfront_fee_msat
-        hops.append(Hop(route[index - 1], route[index], amount_msat, upfront_msat, success_fee_msat, upfront_fee_msat))
+        fees_msat = (success_fee_msat, upfront_fee_msat, prepayment_msat - voucher_msat)
+        hops.append(Hop(route[index - 1], route[index], amount_msat, upfront_msat, *fees_msat))
     return hops[::-1]
