@@ -21,6 +21,8 @@ const DEPLETED_PENALTY: f32 = 32.0;
 const PARALLEL_FAILURE_PENALTY: f32 = 1.5;
 /// The penalty, in hops, of an untried channel if every untried channel fails.
 const UNTRIED_PENALTY: f32 = 32.0;
+/// The share of that penalty which a channel loses by carrying an HTLC.
+const CARRIED_DISCOUNT: f32 = 0.8;
 /// The number of untried channels over which the failure rate is averaged.
 const MAX_SAMPLE_COUNT: u32 = 64;
 
@@ -62,6 +64,8 @@ struct Bounds {
     lower: Option<Bound>,
     /// An amount that it cannot carry.
     upper: Option<Bound>,
+    /// It has carried an HTLC since its last failure, and was therefore not nearly empty.
+    has_carried: bool,
 }
 
 #[derive(Clone, Default)]
@@ -95,6 +99,18 @@ impl Bounds {
         let is_current = |bound: Bound| compute_confidence(now, bound.observed_at) > 0.0;
         self.lower.is_some_and(|lower| amount <= lower.amount && is_current(lower))
             || self.upper.is_some_and(|upper| amount >= upper.amount && is_current(upper))
+    }
+
+    /// Returns the factor on the risk that the channel is nearly empty. A settled HTLC uses up its lower bound, but not this.
+    fn compute_empty_factor(&self, now: Timestamp, view: FailureView) -> f32 {
+        // A probe asks whether the channel would be the best if it had been refilled.
+        if view == FailureView::Optimistic
+            && self.upper.is_some_and(|upper| now.ms_since(upper.observed_at) >= STALE_AGE_MS)
+        {
+            return 1.0 - CARRIED_DISCOUNT;
+        }
+        let lower = self.lower.filter(|_| self.has_carried);
+        1.0 - lower.map_or(0.0, |lower| CARRIED_DISCOUNT * compute_confidence(now, lower.observed_at))
     }
 
     /// Returns the part of `amount` that the lower bound still proves.
@@ -149,6 +165,7 @@ impl LiquidityTable {
                 unproven_penalty += PARALLEL_FAILURE_PENALTY * bounds.estimate_failure(now, amount, view).min(1.0);
             }
         }
+        unproven_penalty *= own_bounds.compute_empty_factor(now, view);
         unproven_penalty * (1.0 - own_bounds.compute_proven_amount(now, amount) / amount.max(1.0))
             + DEPLETED_PENALTY * own_bounds.estimate_failure(now, amount, view)
     }
@@ -176,6 +193,7 @@ impl LiquidityTable {
         let upper = upper.min(capacity);
         // An empty channel fails for certain, and another one with the probability `upper / capacity`.
         let empty_share = if lower > 0.0 { 0.0 } else { self.failure_rate.clamp(EMPTY_SHARES[0], EMPTY_SHARES[1]) };
+        let empty_share = empty_share * bounds.compute_empty_factor(now, view);
         let empty_probability = empty_share / (empty_share + (1.0 - empty_share) * (upper / capacity).max(1e-3));
         BalanceEstimate { lower: lower.min(upper) - held_amount, upper: upper - held_amount, empty_probability }
     }
@@ -202,6 +220,9 @@ impl LiquidityTable {
             self.lower_upper_bound(now, hop, amount);
         } else {
             self.raise_lower_bound(now, hop, amount);
+            if !self.is_empty() {
+                self.insert_entry(hop).has_carried = true;
+            }
         }
     }
 
@@ -213,6 +234,7 @@ impl LiquidityTable {
             bounds.upper = Some(Bound { amount, observed_at: now });
         }
         bounds.lower.take_if(|lower| lower.amount >= amount);
+        bounds.has_carried = false;
     }
 
     pub fn raise_lower_bound(&mut self, now: Timestamp, hop: Hop, amount: f32) {
