@@ -196,3 +196,23 @@ fn restore_does_not_lower_the_balance_that_refills_return_to() {
         assert_promises(&mut world);
     }
 }
+
+#[test]
+fn restore_at_any_step_of_a_refill_completes_it() {
+    for delay_ms in (0..400).step_by(20) {
+        let mut world = start_automatic_line();
+        send_payments(&mut world, &[A, B, C], LARGE_AMOUNT, 5);
+        world.back_up_disk(B);
+        start_payments(&mut world, &[A, B, C], LARGE_AMOUNT, 1);
+        world.run_for(delay_ms);
+        world.inject_fault(B, FaultAction::StaleDisk, 0);
+        world.run_for(30_000);
+        let account = world.get_ledger_state().get_account(world.plan.node_ids[B as usize]);
+        assert_eq!(
+            (account.balance_msat, get_balance(&world, B, BC)),
+            (INITIAL_ACCOUNT_BALANCE, DEPOSIT),
+            "{delay_ms}"
+        );
+        assert_promises(&mut world);
+    }
+}

@@ -312,3 +312,26 @@ fn balance_failures_extend_only_the_default_number_of_attempts() {
         assert_eq!((view.failure_reason.as_deref(), view.attempt_count), (Some("insufficient_balance"), expected));
     }
 }
+
+#[test]
+fn refusal_for_a_slow_forwarder_does_not_hide_a_refilled_channel() {
+    let mut world = start_network(&[[A, B], [B, C], [C, D], [B, E], [B, E + 1]], |_| {});
+    let request = InvoiceRequest { amount_msat: AMOUNT, ..InvoiceRequest::default() };
+    let [refused, stalled, last] = [(); 3].map(|()| create_invoice(&mut world, D, request.clone()));
+    let send_payment = |world: &mut World, invoice: &Invoice| {
+        let options = PaymentOptions { max_parts: Some(1), ..PaymentOptions::default() };
+        world.execute_command(A, |switch| switch.send_payment(invoice.clone(), options)).unwrap().unwrap();
+    };
+    deplete_channel(&mut world, C);
+    send_payment(&mut world, &refused);
+    assert_eq!(wait_for_result(&mut world, &refused, 1000).failure_reason.as_deref(), Some("insufficient_balance"));
+    let refill = create_invoice(&mut world, C, InvoiceRequest { amount_msat: DEPOSIT, ..InvoiceRequest::default() });
+    pay_invoice(&mut world, &[D, C], &refill, None);
+    world.run_for(500);
+    world.inject_fault(C, FaultAction::Pause, 700);
+    send_payment(&mut world, &stalled);
+    world.run_for(500);
+    send_payment(&mut world, &last);
+    let view = wait_for_result(&mut world, &last, 5000);
+    assert_eq!((view.status, view.attempt_count), (PaymentStatus::Settled, 2), "{view:?}");
+}

@@ -106,6 +106,9 @@ impl Switch {
             let flow = &mut self.state.liquidity.get_mut(scid).flow;
             flow.add_inflow(if is_lost { deposited } else { deposited.min(flow.get_deficit()) }, Msat::ZERO);
             flow.add_outflow(if is_lost { withdrawn } else { withdrawn.min(flow.get_surplus()) }, Msat::ZERO);
+            if is_lost && withdrawn > Msat::ZERO {
+                self.look_for_lost_refill(scid);
+            }
         }
     }
 

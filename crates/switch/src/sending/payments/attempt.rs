@@ -155,6 +155,16 @@ impl ActivePayment {
             return Err(Step::Split(routes));
         }
         check_deferral(router, route.is_ok())?;
+        // A retry hides the channels that have lacked the balance, which the refusal for a slow peer must not cause.
+        if route.is_err()
+            && self.excluded_channels.is_empty()
+            && self
+                .last_failure
+                .take_if(|reason| !self.slow_nodes.is_empty() && reason == FailureCode::PeerSlow.as_str())
+                .is_some()
+        {
+            return Err(Step::Attempt);
+        }
         if route.is_err()
             && let Some((incoming_scid, outgoing_scid)) = self.refused_pairs.pop()
         {
