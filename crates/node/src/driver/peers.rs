@@ -32,6 +32,8 @@ const BRIEF_CONNECTION_MS: u64 = 100;
 const MAX_UNSPREAD_NODE_COUNT: usize = 2000;
 const NODES_PER_SPREAD_MS: usize = 10;
 const MAX_SPREAD_MS: u64 = 2000;
+/// The handshakes of this many dials take one thread over 100 ms.
+const MIN_WORKER_DIAL_COUNT: usize = 500;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum DialState {
@@ -187,6 +189,10 @@ impl Driver {
     }
 
     pub(super) fn start_due_dials(&mut self) {
+        let mut due_dials = self.peers.dial_queue.iter().take_while(|(time, _)| *time <= self.now);
+        if self.peers.dial_queue.len() >= MIN_WORKER_DIAL_COUNT && due_dials.nth(MIN_WORKER_DIAL_COUNT - 1).is_some() {
+            self.worker_demand.expect_load(self.now);
+        }
         while let Some(&(time, node_id)) = self.peers.dial_queue.first()
             && time <= self.now
         {
@@ -244,6 +250,11 @@ impl Driver {
         let serve = |outbox| Arc::clone(&self.network).serve_peer(candidate, connection_id, outbox);
         let peer = self.peers.peers.get_mut(&node_id).expect("the peer was just found");
         peer.connection = Some(ConnectionHandle::spawn(connection_id, &self.network.workers, serve));
+        // The end that assigns the generations would replace this connection with that of its own dial, and repeat the session.
+        if let Some(task) = peer.dial_task.take_if(|_| peer.generation.is_none()) {
+            task.abort();
+            peer.dial_state = DialState::Idle;
+        }
         self.peers.cancel_scheduled_dial(node_id);
         tracing::info!(peer = %node_id, "peer connected");
         if is_co_hosted {

@@ -41,6 +41,11 @@ impl WorkerDemand {
         self.operation_count += operation_count as u64;
     }
 
+    /// Starts the workers for a burst whose CPU time would show only once it has delayed the driver.
+    pub fn expect_load(&mut self, now: Timestamp) {
+        self.last_busy_time = Some(now);
+    }
+
     /// Returns whether the load needs workers.
     fn update_demand(&mut self, now: Timestamp, read_cpu_time: impl FnOnce() -> Duration) -> bool {
         let elapsed_ms = now.ms_since(self.period_start);
