@@ -58,7 +58,7 @@ A burst of 150 payments on 64 kbit/s cost 11,000 msat in registrations, since th
 The sender now derives a window from the first fulfill's delay. A window of 2 s still cost one registration, because an add and its settle both wait in it. With 1 s there is none.
 
 Payments before a session's first round trip now assume 500 ms. On a real line of six hops with round trips of 500 ms, none of 600 payments needed a registration at either tick, where 9 had at 25 ms.
-After a fast first hop, the first payment over such a line still needs one (K350).
+After a fast first hop, the first payment over such a line still needed one. A deadline now allows 650 ms for each later hop, which changes only routes of five or more hops.
 
 On the same line with round trips of 40 ms, the ledger was killed or paused for 15 s, and the middle forwarder for 10 s, at both ticks. In each of the eight cases, every row that `c55bb2d` settled also settled.
 

@@ -20,7 +20,7 @@ Both send at a rate that no answer slows, so the overload outlasts its cause. On
 | --- | --- |
 | A longer wait for everybody | Tried before, see [relays.md](relays.md). It delays the storm, and does not bound it |
 | The relay says that the ledger is slow | It is untrusted, so the wait still needs a bound, at which all nodes go together |
-| Periodic turns, of which the graph's size sets the period | Chosen. About 1,000 nodes try at once, and a smaller network behaves as before. The price is up to 120 s without a session behind a hostile or paused relay, except for claims |
+| Periodic turns, of which the graph's size sets the period | Chosen at first. About 1,000 nodes try at once, and a smaller network behaves as before. The price is up to 120 s without a session behind a hostile or paused relay, except for claims |
 
 For the peers, a budget of dials in the host daemon would not depend on the network's size, and would be the better design. We spread the redials by that size, which needed no new request.
 The launcher also starts 64 nodes at a time, the replicas moved off the hubs' machines, and their election timeout rose from 750 to 1,500 ms. None of these was measured apart.
@@ -71,3 +71,18 @@ first, which gave the middle row by accident.
 
 The last row ran on another machine than the first two. Why the middle row's storm was worse than two runs of the first is not known: the two builds differ in much else, such as the sessions' cipher.
 The return after the leader's death took 10.0 s before the turns, and was not measured again.
+
+## A bound that does not depend on the size
+
+The 120 s outlasted a heartbeat, which is recent for 25 s at ticks of 25 ms. A paused relay therefore took its nodes out of service, which it cannot in a small network.
+
+| option | verdict |
+| --- | --- |
+| The relay shows a signed "busy" from the ledger | A ledger that is down or cut off signs nothing, and that was the first storm |
+| A ping tells a paused relay from a slow ledger | A hostile relay answers it |
+| Peers tell a node that the ledger misses it | They can be behind the same relay |
+| **A turn 8 to 16 s after the wait began, with paced attempts** | Chosen. A small network already allows a relay 16 s, if that reports a busy ledger |
+
+The storm consisted of repeats: three sockets for each node, with a new SYN every 400 ms. A turn now opens two or three sockets to each replica. By calculation, a replica of 20,000 nodes then gets about 3,000 a second
+during a long outage, as with the periodic turns. An outage of under 8 s causes none, where it caused the attempts of over 1,000 nodes. The wait counts from the first unanswered request, across sessions, since a relay
+could otherwise add a silence to a report of a busy ledger.

@@ -62,6 +62,8 @@ A first guess was that route searches in the damaged graph took the CPU time. A 
 
 ## What remains
 
+[absences.md](absences.md) has the later work on the first two points and the last.
+
 [The repeat at full size](full-size-features.md) had a clean audit, and 81% of the payments with a healthy route settled within 10 s.
 
 - With the leader in the failed region, 99.9% is missed. The election, the ticks' wait of 5 s for the missing nodes, and the claim deadline add up to over 10 s for the payments that meet the region first.

@@ -12,7 +12,7 @@ use sablewire_proto::{
     encode,
     extension::OPTIONAL_DISCRIMINANTS,
     invoice::Invoice,
-    ledger::{LedgerEvent, LedgerRequest},
+    ledger::{ChannelEndSet, LedgerEvent, LedgerRequest},
     onion::{FailurePacket, HopPayload, MAX_HOP_COUNT, OnionPacket},
     wire::PeerMessage,
 };
@@ -29,6 +29,11 @@ pub fn check_wire_decoder(bytes: &[u8]) -> bool {
     }
     if let Ok(event) = borsh::from_slice::<LedgerEvent>(bytes) {
         assert_eq!(encode(&event), bytes);
+        if let LedgerEvent::Absences(changes) = event {
+            for set in changes.iter().flat_map(|change| [&change.absent_nodes, &change.returned_nodes]) {
+                assert!(ChannelEndSet::new(set.list_ends().collect()).list_ends().eq(set.list_ends()));
+            }
+        }
     }
     let Ok(message) = PeerMessage::decode(bytes) else { return false };
     if message == PeerMessage::Unknown {

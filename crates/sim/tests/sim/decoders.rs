@@ -8,7 +8,7 @@ use sablewire_proto::{
     channel::Channel,
     crypto::{Keyring, Keys},
     invoice::{Invoice, InvoiceError, MAX_DESCRIPTION_BYTES},
-    ledger::{Claim, LedgerEvent, LedgerRequest, Operation, Receipt, Transaction},
+    ledger::{AbsenceChange, ChannelEndSet, Claim, LedgerEvent, LedgerRequest, Operation, Receipt, Transaction},
     lock::{ClaimDeadline, LockKind, Opening},
     onion::{Failure, FailureCode, FailurePacket, HopPayload, HopSecret, MAX_HOP_COUNT, OnionPacket},
     proof::{CloseAgreement, ExpiryStatement, HashLock, Htlc, Release, SettledHtlc, Signed},
@@ -156,6 +156,9 @@ fn wire_messages_round_trip_and_survive_mutation() {
     count_accepted_mutations(&encode(&LedgerRequest::Submit(Box::new(transaction))), 1500, fuzz::check_wire_decoder);
     let event = LedgerEvent::Receipt { nonce: 1, receipt: Receipt::Rejected("reason".to_owned()) };
     count_accepted_mutations(&encode(&event), 1500, fuzz::check_wire_decoder);
+    let ends = [0, 200, 70_000, u64::MAX].into_iter().flat_map(|scid| Side::BOTH.map(|side| (side, Scid(scid))));
+    let change = AbsenceChange { absent_nodes: ChannelEndSet::new(ends.collect()), ..AbsenceChange::default() };
+    count_accepted_mutations(&encode(&LedgerEvent::Absences(vec![change])), 1500, fuzz::check_wire_decoder);
     assert!(matches!(PeerMessage::decode(&vec![0; MAX_MESSAGE_BYTES + 1]), Err(DecodeError::TooLong(_))));
 }
 
