@@ -22,6 +22,9 @@ pub const MAX_ADMISSION_WAIT: Duration = Duration::from_millis(300);
 pub const MAX_RETURN_DELAY: Duration = Duration::from_secs(4);
 /// The clients of one share that may wait among those of the server.
 const SHARE_QUEUE_LENGTH: usize = 8;
+/// The same for all clients with a connection of their own. Thousands of them would otherwise starve the shares, whose
+/// clients would then connect directly too.
+const DIRECT_QUEUE_LENGTH: usize = 32;
 
 struct Capacity {
     permits: Semaphore,
@@ -46,7 +49,7 @@ impl HandshakeAdmission {
     /// At most `thread_count` handshakes compute at once.
     pub fn new(thread_count: usize) -> Self {
         let capacity = Capacity { permits: Semaphore::new(thread_count), last_return_time: Instant::now().into() };
-        Self::with_capacity(Arc::new(capacity), Semaphore::MAX_PERMITS)
+        Self::with_capacity(Arc::new(capacity), DIRECT_QUEUE_LENGTH)
     }
 
     /// Returns an admission for the clients behind one connection. However many they are, they delay the other clients
@@ -125,6 +128,15 @@ mod tests {
         let (duration, refusal_count) = admit_clients(Arc::new(HandshakeAdmission::new(1)), 3000).await;
         assert!(duration < Duration::from_millis(3300), "{duration:?}");
         assert!((2000..3300).contains(&refusal_count), "{refusal_count}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn flood_of_direct_clients_leaves_the_shares_their_part() {
+        let admission = Arc::new(HandshakeAdmission::new(1));
+        tokio::spawn(admit_clients(Arc::clone(&admission), 30_000));
+        let shares = (0..12).map(|_| admit_clients(Arc::new(admission.create_share()), 100));
+        let results = shares.collect::<JoinSet<_>>().join_all().await;
+        assert!(results.iter().all(|(duration, _)| *duration < Duration::from_secs(4)), "{results:?}");
     }
 
     #[tokio::test(start_paused = true)]

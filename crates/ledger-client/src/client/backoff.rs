@@ -20,6 +20,11 @@ impl Backoff {
         apply_jitter(delay)
     }
 
+    /// Returns the longest result of the next [`Self::take_delay`].
+    pub fn get_delay(&self) -> Duration {
+        self.delay
+    }
+
     pub fn reset_delay(&mut self) {
         self.delay = self.min_delay;
     }

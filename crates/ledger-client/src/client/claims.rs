@@ -17,13 +17,15 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout},
 };
 
-use super::{Replicas, backoff::apply_jitter, route::poll_optional};
+use super::{Replicas, backoff::Backoff, route::poll_optional};
 use crate::protocol::{CLAIM_SESSION_DURATION, ClientCheckpoint, SessionRequest};
 
 /// How long a claim waits for the answer to its probe.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(100);
-/// A claim cannot wait for the turn that a busy replica has assigned.
-const BUSY_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// A claim cannot wait for the turn that a busy replica has assigned. Thousands of nodes have claims after a failover, so the
+/// interval doubles.
+const MIN_BUSY_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_BUSY_RETRY_INTERVAL: Duration = Duration::from_millis(1600);
 /// The node's own queries count from 0.
 const FIRST_PROBE_ID: u64 = 1 << 63;
 
@@ -135,10 +137,11 @@ async fn send_requests(
     checkpoint: &ClientCheckpoint,
     mut request_receiver: mpsc::UnboundedReceiver<LedgerRequest>,
 ) -> std::io::Result<()> {
+    let mut retry_interval = Backoff::new(MIN_BUSY_RETRY_INTERVAL, MAX_BUSY_RETRY_INTERVAL);
     let connect = async {
         loop {
             match transport.connect(address, transport.network_id).await {
-                Err(TransportError::Busy(_)) => sleep(apply_jitter(BUSY_RETRY_INTERVAL)).await,
+                Err(TransportError::Busy(_)) => sleep(retry_interval.take_delay()).await,
                 result => return result.map_err(std::io::Error::other),
             }
         }

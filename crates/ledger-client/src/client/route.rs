@@ -21,8 +21,8 @@ use crate::protocol::SessionRequest;
 
 /// A relayed request that is unanswered for this long starts the direct attempts.
 pub(super) const RELAY_RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
-/// The least wait for an answer on a relayed session of a large network. A slow ledger delays all sessions at once, and their
-/// replacements would prolong that. A relay that loses the leader ends its sessions itself, and a silent one is bypassed.
+/// The least wait for an answer in a large network with relays. A slow ledger delays all sessions at once, and their
+/// replacements would prolong that. A new leader replaces a session by itself, and a silent relay is bypassed.
 const MIN_SHARED_RESPONSE_TIMEOUT: Duration = Duration::from_secs(32);
 /// The longest wait for a session through a silent relay. One that reports a busy or absent ledger gets `MAX_RELAY_WAIT`.
 /// Shorter waits multiply the handshakes after a failover, and a node with a claim does not wait. See journal/relays.md.
@@ -35,6 +35,8 @@ const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 /// The time without relays after one has failed a session.
 const MIN_PENALTY: Duration = Duration::from_secs(8);
+/// The least time until a node of a large network returns to its relay, which outlasts the reconnections after a failover.
+const MIN_SHARED_RETURN_DELAY: Duration = Duration::from_secs(120);
 const MAX_PENALTY: Duration = Duration::from_secs(600);
 /// A failover also ends a session early or lets the direct attempts win, so only this many such faults count as a failure.
 const MAX_FAULT_COUNT: u32 = 3;
@@ -100,9 +102,10 @@ impl RouteSelector {
         matches!(self.route, Route::Relayed { .. })
     }
 
-    /// Returns how long the current session may leave a request unanswered, if a direct one may for `timeout`.
+    /// Returns how long the current session may leave a request unanswered, if one of a small network may for `timeout`.
     pub fn extend_timeout(&self, timeout: Duration) -> Duration {
-        if self.is_relayed() && self.turns.has_gaps() { timeout.max(MIN_SHARED_RESPONSE_TIMEOUT) } else { timeout }
+        let is_shared = !self.relay_addresses.is_empty() && self.turns.has_gaps();
+        if is_shared { timeout.max(MIN_SHARED_RESPONSE_TIMEOUT) } else { timeout }
     }
 
     /// Returns a session that replaces the current one, if any. Cancel-safe.
@@ -133,6 +136,9 @@ impl RouteSelector {
                             self.start_relay_attempt(apply_jitter(MIN_PENALTY));
                         }
                     }
+                    if self.route != Route::Direct && self.turns.has_gaps() && !self.relay_addresses.is_empty() {
+                        self.start_relay_attempt(apply_jitter(MIN_SHARED_RETURN_DELAY).max(self.penalty.get_delay() / 2));
+                    }
                     (self.route, self.turn_end, self.fallback_time) = (Route::Direct, None, None);
                     return connection;
                 }
@@ -160,6 +166,9 @@ impl RouteSelector {
     pub fn forget_session(&mut self) {
         let Route::Relayed { since } = self.route else {
             self.route = Route::None { since: Instant::now() };
+            if self.turns.has_gaps() && !self.relay_addresses.is_empty() {
+                self.start_relay_attempt(apply_jitter(MIN_PENALTY));
+            }
             return self.direct.iter_mut().for_each(LeaderSearch::forget_leader);
         };
         if since.elapsed() >= FAULT_MEMORY {

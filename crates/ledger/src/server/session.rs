@@ -339,7 +339,12 @@ async fn receive_batch(reader: &mut MessageReader) -> anyhow::Result<Vec<LedgerR
     while requests.len() < MAX_BATCH_REQUEST_COUNT
         && matches!(
             requests.last(),
-            Some(LedgerRequest::Submit(_) | LedgerRequest::SubmitAsOwner { .. } | LedgerRequest::QueryRegistry { .. })
+            Some(
+                LedgerRequest::Submit(_)
+                    | LedgerRequest::SubmitAsOwner { .. }
+                    | LedgerRequest::QueryRegistry { .. }
+                    | LedgerRequest::WatchAbsences { .. }
+            )
         )
         && let Some(message) = reader.try_receive()?
     {

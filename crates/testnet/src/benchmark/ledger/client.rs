@@ -168,6 +168,11 @@ impl Client {
                     has_started = start_time.inspect(|start_time| client.start_load(*start_time)).is_some();
                 }
             }
+            // As a node does.
+            let is_claim = |(kind, ..): &(RequestKind, _, _)| matches!(kind, RequestKind::Registration);
+            if client.is_session_relayed.is_none() && client.pending_requests.values().any(is_claim) {
+                client.ledger.bypass_relays();
+            }
             if has_started
                 && !has_finished
                 && client.is_ready
