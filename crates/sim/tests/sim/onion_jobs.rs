@@ -103,3 +103,19 @@ fn switch_reports_a_backlog_instead_of_building_the_onions_itself() {
     assert_eq!(world.resolved_payments.len(), 600);
     assert_promises(&mut world);
 }
+
+#[test]
+fn onion_that_is_built_after_the_timeout_starts_no_attempt() {
+    let mut world = start_line_with_jobs();
+    let invoice = create_invoice(&mut world, C, build_request(Settle, 0));
+    let options = PaymentOptions { timeout_seconds: Some(1), ..build_options(&world, &[A, B, C], None) };
+    world.execute_command(A, |switch| switch.send_payment(invoice.clone(), options)).unwrap().unwrap();
+    // Each pause outdates the plan whose job is running, until the last plan is 200 ms old.
+    for pause_ms in [900, 200] {
+        world.inject_fault(A, Pause, pause_ms);
+        world.run_for(pause_ms);
+    }
+    wait_until(&mut world, |world| get_status(world, A, invoice.payment_hash) != PaymentStatus::Pending);
+    assert_result(&world, A, invoice.payment_hash, PaymentStatus::Failed, "timeout");
+    assert_eq!(get_totals(&world, A).outgoing_add_count, 0);
+}

@@ -235,8 +235,9 @@ impl Switch {
             return;
         }
         let mut progress = AttemptProgress { outdated_plan_count, ..AttemptProgress::default() };
-        // The payment may have ended, become the leg of a swap, or turned out to predate a data loss.
+        // The payment may have ended, timed out, become the leg of a swap, or turned out to predate a data loss.
         let is_plan_valid = self.state.payments.awaits_attempt(index, LockKind::Attempt)
+            && self.state.payments.get_active(index).is_some_and(|active| !active.has_timed_out(&self.context))
             && index >= self.state.recovery.lost_period().first_new_payment_index;
         if is_plan_valid
             && self.context.now().ms_since(planned_at).unbounded_shr(outdated_plan_count) <= MAX_PLAN_AGE_MS

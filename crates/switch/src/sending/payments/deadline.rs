@@ -148,7 +148,7 @@ impl ActivePayment {
     }
 
     /// Returns whether the request's `timeout_seconds` forbids another attempt. A granted reservation continues its attempt.
-    pub(super) fn has_timed_out(&self, context: &Context) -> bool {
+    pub(crate) fn has_timed_out(&self, context: &Context) -> bool {
         self.deadline_terms.timeout_seconds.is_some()
             && self.reservation_expiry.is_none()
             && self.measure_remaining_ms(context) == 0
