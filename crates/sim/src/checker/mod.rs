@@ -21,6 +21,7 @@ mod driver;
 mod exceptions;
 mod feeds;
 mod late_settles;
+mod lists;
 mod outcome;
 mod ownership;
 mod parts;

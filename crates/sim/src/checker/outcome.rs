@@ -83,6 +83,13 @@ impl Checker {
             self.check_funds(world, node)?;
             self.check_forward_events(world, node)
         })?;
+        // Checking every run would slow the campaign by about a third.
+        if self.digest.is_multiple_of(8) {
+            world
+                .list_nodes()
+                .filter(|node| self.is_honest(*node))
+                .try_for_each(|node| super::lists::check_lists(world, node))?;
+        }
         world.list_nodes().filter(|node| self.is_honest(*node)).try_for_each(|node| self.check_books(world, node))
     }
 
