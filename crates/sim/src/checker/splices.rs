@@ -110,18 +110,17 @@ impl Checker {
             })
         };
         for (&nonce, splice) in &splices {
+            // A request and a refill can both withdraw the whole balance, but a repeated request never has a second half.
+            let is_repeat = self.nodes[node as usize].splice_requests.values().any(|request| request.splice == *splice);
+            let may_lack_deposit =
+                self.has_lost_data(node) || failed_amounts.iter().any(|amount| *amount + cost == splice.amount);
             let is_explained = if splice.is_withdrawal {
-                is_pair(nonce)
-                    || self.has_lost_data(node)
-                    || failed_amounts.iter().any(|amount| *amount + cost == splice.amount)
+                is_pair(nonce) || (may_lack_deposit && !is_repeat)
             } else {
                 is_pair(nonce.wrapping_sub(1))
             };
-            let mut requests = self.nodes[node as usize].splice_requests.values();
             ensure!(
-                world.config.switch.liquidity.automatic_rebalance
-                    && is_explained
-                    && requests.all(|request| request.splice != *splice),
+                world.config.switch.liquidity.automatic_rebalance && is_explained,
                 "one splice per request",
                 "neither a request nor a refill of node {node} explains {splice:?}"
             );
