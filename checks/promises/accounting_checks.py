@@ -22,10 +22,15 @@ def compare_totals(checkpoint: Checkpoint, name: str, expected: Counter[str]) ->
             yield from compare_values(f"{checkpoint.name}: {name} of {node}", actual, expected[node])
 
 
+def sum_upfront_fees(checkpoint: Checkpoint, intent: JsonObject) -> int:
+    payments = (checkpoint.get_payment(intent), checkpoint.repeats.get(intent["key"], {}))
+    return sum(payment.get("upfront_fee_msat", 0) for payment in payments)
+
+
 def match_forwards(record: Record, checkpoint: Checkpoint, intent: JsonObject) -> list[list[list[Hop]]]:
     """Return the hops of the attempt behind each forward of each payee on the route."""
     histories = [checkpoint.get_forwards(hop) for hop in record.hops[intent["key"]]]
-    return match_variants(record.variants[intent["key"]], histories)
+    return match_variants(record.variants[intent["key"]], histories, sum_upfront_fees(checkpoint, intent))
 
 
 def list_adds(record: Record, checkpoint: Checkpoint, intent: JsonObject) -> list[list[Hop]]:
@@ -90,8 +95,7 @@ def check_upfront_fees(record: Record) -> Iterator[str]:
             prefix = f"{checkpoint.name}: {intent['key']}:"
             hops = record.hops[intent["key"]]
             adds = list_adds(record, checkpoint, intent)
-            fee_msat = checkpoint.get_payment(intent)["upfront_fee_msat"]
-            fee_msat += checkpoint.repeats.get(intent["key"], {}).get("upfront_fee_msat", 0)
+            fee_msat = sum_upfront_fees(checkpoint, intent)
             yield from compare_values(f"{prefix} upfront fee paid", fee_msat, sum(add.upfront_msat for add in adds[0]))
             paid_msat[hops[0].payer] += fee_msat
             for index, hop in enumerate(hops[:-1]):

@@ -1,7 +1,7 @@
 """The amounts that an attempt can have once hubs have quoted prepayments, or kept one as a voucher."""
 
 import itertools
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 
 from recorder import JsonObject
@@ -48,16 +48,22 @@ class Quotes:
                 for voucher_choices in itertools.product(*choices)
                 for quotes in quote_sets
             ]
-            kept = {(hop.payee, hop.prepayment_msat) for hops in variants for hop in hops if self._is_kept(hop)}
+            kept = {(hop.payee, hop.prepayment_msat) for hops in variants for hop in self._list_kept(hops)}
             if all(amount in vouchers[hub] for hub, amount in kept):
                 return [list(hops) for hops in dict.fromkeys(map(tuple, variants))]
             for hub, amount in kept:
                 vouchers[hub].add(amount)
 
-    def _is_kept(self, hop: Hop) -> bool:
-        """Return whether the payee's history has a failed attempt with the prepayment of `hop`."""
-        forwards = self.failed_forwards.get((hop.payee, hop.amount_msat), [])
-        return hop.prepayment_msat > 0 and any(is_match(hop, forward) for forward in forwards)
+    def _list_kept(self, hops: list[Hop]) -> Iterable[Hop]:
+        """Yield the prepaid `hops` that have failed, by the payee's history, or by the payer's if that is erased."""
+        for index, hop in enumerate(hops):
+            observed = hops[index - 1] if index > 0 and hop.payee in self.erased_nodes else hop
+            if hop.prepayment_msat > 0 and any(
+                is_match(candidate, forward)
+                for candidate in (hop, observed)
+                for forward in self.failed_forwards.get((candidate.payee, candidate.amount_msat), [])
+            ):
+                yield hop
 
 
 def merge_choices(choices: Iterable[dict[str, int]]) -> dict[str, int]:
@@ -69,10 +75,24 @@ def is_match(hop: Hop, forward: JsonObject) -> bool:
     return bool((hop.amount_msat, fee_msat) == (forward["amount_msat"], forward["upfront_fee_msat"]))
 
 
-def match_variants(variants: list[list[Hop]], histories: list[list[JsonObject]]) -> list[list[list[Hop]]]:
+def has_funded_vouchers(attempts: Iterable[list[Hop]]) -> bool:
+    """Return whether earlier `attempts` have prepaid each voucher, and no voucher is redeemed twice."""
+    kept: Counter[tuple[str, int]] = Counter()
+    for hop in itertools.chain.from_iterable(attempts):
+        if hop.voucher_msat > 0 and kept[hop.payee, hop.voucher_msat] == 0:
+            return False
+        kept[hop.payee, hop.voucher_msat] -= 1
+        kept[hop.payee, hop.voucher_msat + hop.prepayment_msat] += 1
+    return True
+
+
+def match_variants(
+    variants: list[list[Hop]], histories: list[list[JsonObject]], fee_msat: int
+) -> list[list[list[Hop]]]:
     """Return the variant of each forward in `histories`, which has one list for each hub, or the first if none matches.
 
     A forward does not show the upfront fee that it has passed on, so the next hub's forward decides among its variants.
+    If the second hub has lost that, the sender's upfront fee `fee_msat` decides among those whose vouchers are funded.
     """
     matches: list[list[list[list[Hop]]]] = [[]]
     for index, forwards in reversed(list(enumerate(histories))):
@@ -83,4 +103,9 @@ def match_variants(variants: list[list[Hop]], histories: list[list[JsonObject]])
             next_candidates = [] if forward["status"] == "local_failed" else next(successors, [])
             hub_matches.append([hops for hops in candidates if hops in next_candidates] or candidates)
         matches.insert(0, hub_matches)
+    has_lost_successor = len(histories) > 1 and len(histories[1]) < len(histories[0])
+    for attempts in itertools.product(*matches[0]) if has_lost_successor else ():
+        if sum(hops[0].upfront_msat for hops in attempts) == fee_msat and has_funded_vouchers(attempts):
+            matches[0] = [[hops] for hops in attempts]
+            break
     return [[(candidates or variants)[0] for candidates in hub_matches] for hub_matches in matches[:-1]]

@@ -59,6 +59,7 @@ class Hop:
     success_fee_msat: int
     upfront_fee_msat: int
     prepayment_msat: int = field(default=0, compare=False)
+    voucher_msat: int = field(default=0, compare=False)
 
 
 def find_route(sender: str, receiver: str, previous: str = "") -> list[str]:
@@ -96,6 +97,6 @@ def compute_hops(
         success_fee_msat = max(0, success_fee_msat - prepayment_msat - discount_msat)
         amount_msat += success_fee_msat
         upfront_msat += upfront_fee_msat
-        fees_msat = (success_fee_msat, upfront_fee_msat, prepayment_msat - voucher_msat)
+        fees_msat = (success_fee_msat, upfront_fee_msat, prepayment_msat - voucher_msat, voucher_msat)
         hops.append(Hop(route[index - 1], route[index], amount_msat, upfront_msat, *fees_msat))
     return hops[::-1]
