@@ -15,3 +15,6 @@ The list was also made after a clean stop, and stored until the next grant, so a
 **Cost.** Nine bytes in each WAL record of format 4.
 
 **Limit.** After a reboot or in a copy, the results of the last write are still withdrawn if no later record shows that it was durable.
+
+**Seen again.** An outside check that copies a paused node under load failed in some runs, at 0.4.0 and later: one of three runs of its takeovers with the release, and one of two with format 5. Its runs with lost disks
+and ledger transfers passed, three times and twice. All four changed results, a cancellation and three payments, were reported 21 to 103 ms before their copy. For the payments the record shows that only reads and repeats followed, so they were in the last write.

@@ -60,3 +60,33 @@ Seed 8300075911 reused a feed index: a machine booted from a snapshot, its first
 The first guess was that only the simulator did so, since the real witness has a test for a process that wrote nothing. That test never started a tail. A hosted node does before its first record, which advances the counter.
 
 Until that record is durable, such a counter is now stored like one of another boot: it reveals a loss and proves nothing else. The simulated witness likewise vouches only after a write.
+
+## A fresh million
+
+Each range has 100,000 seeds. The code changed between them, and the last two ran with the stricter checker of [its review](check-review.md). No checker exception was added, and every failure was read in its trace.
+
+| first seed | commit | failures |
+| --- | --- | --- |
+| 9,300,000,000 | `e9b3f0af` before its rebase, without the watchtower's changes | 9300003613 (A), 9300020821 (C) |
+| 9,400,000,000 | `e9b3f0af` | 9400033598 (B), 9400052661 (A) |
+| 9,403,000,000, and so on by millions to 9,407,000,000 | `69e952b4` | 9406072113 (E), 9407017149 (D) |
+| 9,408,000,000 | `4c0cdf03` | 9408017003 (F), 9408052923 (G), 9408086462 (B), 9408087214 (A) |
+| 9,409,000,000 and 9,410,000,000 | `e9de17d0` | 9409023866 (A), 9409051887 (A) |
+
+| kind | known issue | schedule |
+| --- | --- | --- |
+| A | K32 | A restored payer drops an undelivered add, rightly, since its intact payee has lost it in a power loss. The payee then restores a copy with that unsynced write. It force-closes the channel, or in 9400052661 the payer adopts its dropped proof. `channel_stays_open_after_its_payee_restores_a_dropped_add` |
+| B | K29 | A second process lacks the swap's invoice, and pays after the incoming leg has expired |
+| C | K25 | A hidden rollback makes the swap's invoice `open` again, so the node takes its outgoing leg for the first one, and pays it alone. `swap_keeps_both_legs_after_a_hidden_rollback_of_its_acceptance` |
+| D | K25 | Both ends resume from memory. The receiver rebuilds the channel before it reaches the ledger, from a payer that has lost the list of its settles. The paid invoice stays `accepted` |
+| E | K340 | The detachment was only in the forwarder's final proof of a force-close |
+| F | K23 | After an empty disk a forwarder detaches an HTLC and cannot fund its late settle. It then restores a backup from before, whose undelivered settle the peer's proof supersedes. The model of payments has this exception |
+| G | none | The checker keeps a dropped add while its payer signs nothing more, and requires it to be paid for the forward of its onion. That onion was delivered and paid on a parallel channel. `check_circuits` should leave an add that its payee never stored to the stored copy |
+
+Kind A has the trigger and the harm of K32, but 0.4.0 would have survived those schedules, because it retransmitted the add. It is the price of the rule that drops it, which prevents a loss of funds with one lost disk. These designs
+would remove it, and neither was built:
+
+| design | obstacle |
+| --- | --- |
+| Retransmit the add, unlinked from its source, and pay it only on the payee's fulfill | A payee that has merely restarted holds a part until its deadline, and claims it if it is owed |
+| A stale payee adopts a conflicting proof if the payer shows a later signature of that payee | A cheating payer could then lower what the backup proves, where the payee now force-closes |

@@ -20,7 +20,18 @@ A model tester that wrote none of these tested them on real processes. The machi
 
 No fix is known to explain the last row. Host daemons took up to 4.2 s to return from a 300 ms fault. A relay was therefore still stale from 46 to 61 s when its merchant lost its disk at 56 s, and their
 channel returned to its state of 23 s, which cost the merchant 7.7 billion msat. That is the documented limit for two lost disks, which the schedule avoids only if recoveries are prompt.
-Two senders needed 10 and 12 s to recover, and reported `outcome_unknown` later than the audit allows. The audit is unchanged. Repeat the last two rows on an idle machine.
+Two senders needed 10 and 12 s to recover, and reported `outcome_unknown` later than the audit allows. The audit is unchanged.
+
+The three hosts were run again later, with trunks, 200 nodes and 1,000 faults, on a machine with a load average of 80 to 270.
+
+| seeds | variant | result |
+| --- | --- | --- |
+| 7101 to 7103, 7106 | A host daemon's fault every 15 s, on 24 shared cores | Every promise held |
+| 7105 | Standbys, and a relay's fault every 15 s | No violation. Victims kept 89.8% on saturated cores, which misses promise 5 |
+| 7104 | As the first, on 3 shared cores | One row of 198,780 violates promise 2, with a late `outcome_unknown` |
+
+The logs explain that row. Its sender was restored at 30.9 s, and took 1.5 s to start where the audit allows 1 s. One peer lost power at 33.2 s, just after they had connected, and the ledger was cut off when it returned. The sender
+was thus stale until 37.5 s, and the row at 37.9 s was within 5 s of that. The answer is the one that the protocol requires, and the audit's bound assumes a prompt start. No funds were lost.
 
 ## A shop
 
