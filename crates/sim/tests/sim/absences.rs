@@ -44,13 +44,17 @@ fn first_attempt_avoids_absent_forwarders_until_they_return() {
 }
 
 #[test]
-fn payment_to_an_absent_receiver_makes_two_attempts_and_outlasts_its_restart() {
+fn second_payment_to_an_absent_receiver_makes_two_attempts_and_outlasts_its_restart() {
     for (remaining_outage_ms, expected) in [(3000, PaymentStatus::Settled), (20_000, PaymentStatus::Failed)] {
         for action in [Kill, Pause] {
             let (mut world, _) = start_fan();
             let fail_receiver = |world: &mut World| {
-                world.inject_fault(C, action, LISTING_TIME_MS + remaining_outage_ms);
+                let first_invoice = create_invoice(world, C, build_request(HoldAction::Settle, 0));
+                world.inject_fault(C, action, LISTING_TIME_MS + 5000 + remaining_outage_ms);
                 world.run_for(LISTING_TIME_MS);
+                pay_with_timeout(world, A, &first_invoice, None);
+                world.run_for(5000);
+                assert_eq!(get_status(world, A, first_invoice.payment_hash), PaymentStatus::Failed);
             };
             assert_eq!(pay_receiver(&mut world, fail_receiver), (expected, 2, 3), "{action:?}");
             assert_promises(&mut world);
@@ -65,5 +69,15 @@ fn only_forwarder_is_used_at_once_although_the_ledger_misses_it() {
     world.partition_hosts(B, LEDGER, 20_000);
     world.run_for(LISTING_TIME_MS);
     assert_eq!(pay_receiver(&mut world, |_| {}), (PaymentStatus::Settled, 1, 2));
+    assert_promises(&mut world);
+}
+
+#[test]
+fn receiver_that_has_lost_the_ledger_and_most_of_its_peers_is_paid() {
+    let (mut world, forwarders) = start_fan();
+    forwarders[..5].iter().chain(&[LEDGER]).for_each(|&peer| world.partition_hosts(C, peer, 20_000));
+    let (status, attempt_count, _) = pay_receiver(&mut world, |world| world.run_for(LISTING_TIME_MS));
+    assert_eq!(status, PaymentStatus::Settled);
+    assert!(attempt_count > 3, "attempt_count {attempt_count}");
     assert_promises(&mut world);
 }

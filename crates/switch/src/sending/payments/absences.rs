@@ -1,8 +1,9 @@
 //! Spares a payment to an absent receiver its futile attempts. See journal/absences.md.
 //!
-//! The ledger's list alone never delays a payment. It only decides what follows a forwarder's report of the same absence.
+//! The ledger's list alone never delays a payment. It only decides what follows a forwarder's report of the same absence, while
+//! the sender's retries are futile. A listed receiver may have lost only the ledger and some of its peers.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use sablewire_proto::onion::{Failure, FailureCode};
 use sablewire_routing::Router;
@@ -20,14 +21,15 @@ const MIN_REFRESH_INTERVAL_MS: u64 = 1000;
 
 #[derive(Default)]
 pub(super) struct AbsenceWaits {
-    /// The active payments that wait for their receiver, or have done so.
-    payment_indices: BTreeSet<u64>,
+    /// The active payments that have failed at an absent node and have an absent receiver, and whether each has waited for it.
+    payments: BTreeMap<u64, bool>,
     next_refresh_time: NodeTime,
 }
 
 impl AbsenceWaits {
-    pub fn remove_payment(&mut self, index: u64) {
-        self.payment_indices.remove(&index);
+    /// Returns whether the payment has missed an absent receiver.
+    pub fn remove_payment(&mut self, index: u64) -> bool {
+        self.payments.remove(&index).is_some()
     }
 }
 
@@ -62,11 +64,15 @@ impl OutboundPayments {
             && router.is_absent(&active.invoice.receiver);
         // Any other payment has asked for its attempts, or spreads them until its timeout.
         if !is_futile || !has_default_limits || active.has_missed_deadline() {
+            return step;
+        }
+        let has_waited = self.absence_waits.payments.entry(index).or_default();
+        if !self.retry_budget.is_limited(context.now()) {
             step
-        } else if self.absence_waits.payment_indices.insert(index) {
-            Step::Backoff { delay_ms: RETURN_WAIT_MS }
-        } else {
+        } else if std::mem::replace(has_waited, true) {
             Step::Fail(code.as_str())
+        } else {
+            Step::Backoff { delay_ms: RETURN_WAIT_MS }
         }
     }
 
@@ -74,11 +80,12 @@ impl OutboundPayments {
     pub fn wake_returned_receivers(&mut self, context: &mut Context, router: &Router) {
         let has_returned =
             |index: &u64| self.get_active(*index).is_some_and(|active| !router.is_absent(&active.invoice.receiver));
-        let indices: Vec<_> = self.absence_waits.payment_indices.iter().copied().filter(has_returned).collect();
+        let indices: Vec<_> = self.absence_waits.payments.keys().copied().filter(has_returned).collect();
         for index in indices {
-            self.absence_waits.remove_payment(index);
-            self.retry_times.remove(&index);
-            context.waits.wake(Task::Payment { index });
+            if self.absence_waits.payments.remove(&index) == Some(true) {
+                self.retry_times.remove(&index);
+                context.waits.wake(Task::Payment { index });
+            }
         }
     }
 }

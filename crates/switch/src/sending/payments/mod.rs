@@ -454,6 +454,7 @@ impl OutboundPayments {
         self.withheld_failures.remove(&index);
         let Some(record) = self.history.get_mut(index).filter(|record| record.active().is_some()) else { return };
         record.extension.routes = record.active().expect("the payment is active").summarize_routes(&state);
+        let has_failed = matches!(state, PaymentState::Failed { .. });
         (record.state, record.resolved_at) = (state, Some(context.clock.wall_time()));
         let record = self.history.update_feed(index, true);
         context.outbox.push_durable(Output::PaymentResolved(Box::new(record.to_view())));
@@ -463,7 +464,9 @@ impl OutboundPayments {
         self.remaining_delays_ms.remove(&index);
         self.retry_times.remove(&index);
         self.retry_budget.remove_payment(index);
-        self.absence_waits.remove_payment(index);
+        if self.absence_waits.remove_payment(index) && has_failed {
+            self.retry_budget.renew_limit(context.now());
+        }
     }
 
     pub fn can_delay_payment(&self, now: NodeTime, index: u64) -> bool {

@@ -22,6 +22,14 @@ pub(super) struct RetryBudget {
 }
 
 impl RetryBudget {
+    pub fn is_limited(&self, now: NodeTime) -> bool {
+        now < self.limit_end
+    }
+
+    pub fn renew_limit(&mut self, now: NodeTime) {
+        self.limit_end = now.add_ms(LIMIT_DURATION_MS);
+    }
+
     pub fn remove_payment(&mut self, index: u64) {
         self.unavailable_counts.remove(&index);
     }
@@ -31,7 +39,7 @@ impl OutboundPayments {
     /// Replaces `step`, which follows an attempt of the payment `index` that has failed with `peer_unavailable`.
     /// A retry that waits, as for a restart, is not limited.
     pub(super) fn apply_retry_budget(&mut self, now: NodeTime, index: u64, is_last: bool, step: Step) -> Step {
-        let is_limited = now < self.retry_budget.limit_end;
+        let is_limited = self.retry_budget.is_limited(now);
         let active = self.get_active(index).expect("the payment is active");
         let has_default_limits =
             active.terms.max_attempt_count == DEFAULT_ATTEMPT_COUNT && active.deadline_terms.timeout_seconds.is_none();
@@ -42,7 +50,7 @@ impl OutboundPayments {
         if *unavailable_count < MAX_UNAVAILABLE_COUNT || !(must_fail || is_last) {
             return step;
         }
-        self.retry_budget.limit_end = now.add_ms(LIMIT_DURATION_MS);
+        self.retry_budget.renew_limit(now);
         Step::Fail(FailureCode::PeerUnavailable.as_str())
     }
 }
