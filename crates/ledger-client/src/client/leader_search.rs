@@ -49,7 +49,8 @@ pub enum ClientKind {
     Node,
     /// A node that is passing its relays.
     FallbackNode,
-    /// The same in a large network, all of whose nodes may be doing so. It opens two or three sockets to each replica in a turn.
+    /// The same in a large network, all of whose nodes may be doing so. It makes one attempt at each replica in a turn,
+    /// and a second only to ask a follower for a relay.
     NodeInTurn,
     Relay,
 }
@@ -161,7 +162,7 @@ impl Dialer {
             ClientKind::FallbackNode => Backoff::new(MIN_RETRY_INTERVAL, MAX_FALLBACK_RETRY_INTERVAL),
             ClientKind::NodeInTurn => {
                 self.transport.connect_retry_interval = TURN_DURATION;
-                Backoff::new(TURN_DURATION * 3 / 4, TURN_DURATION * 3 / 4)
+                Backoff::new(2 * TURN_DURATION, 2 * TURN_DURATION)
             }
         };
         let mut standby_delay = Backoff::new(MIN_RETRY_INTERVAL, MAX_PAUSE);
@@ -184,19 +185,19 @@ impl Dialer {
                 *connect_retry_interval =
                     MAX_CONNECT_RETRY_INTERVAL.min(2 * *connect_retry_interval).max(*connect_retry_interval);
             }
-            sleep_until(retry_time).await;
+            if !(self.kind == ClientKind::NodeInTurn && self.needs_relay && !self.is_leader_busy()) {
+                sleep_until(retry_time).await;
+            }
             self.wait_while_served(standby_delay.take_delay()).await;
         }
     }
 
     async fn request_session(&mut self) -> Result<AcceptedSession, TransportError> {
         let leader_index = *self.leader_index.borrow();
-        // A follower must not carry the client past the admission of a busy leader.
-        let is_busy = self.return_time.lock().unwrap().is_some_and(|time| time.elapsed() < MAX_PAUSE);
         let is_relay_request = std::mem::take(&mut self.needs_relay)
             && leader_index.is_none()
             && self.kind != ClientKind::Relay
-            && !is_busy;
+            && !self.is_leader_busy();
         let request = match leader_index {
             _ if self.kind == ClientKind::Relay => SessionRequest::Uplink { leader_index },
             Some(leader_index) => SessionRequest::Standby { leader_index },
@@ -219,6 +220,11 @@ impl Dialer {
         };
         self.needs_relay = self.leader_index.borrow().is_none();
         Ok((connection, replica_index.ok_or_else(create_timeout_error)?, is_relay_request))
+    }
+
+    /// A follower must not carry the client past the admission of a busy leader.
+    fn is_leader_busy(&self) -> bool {
+        self.return_time.lock().unwrap().is_some_and(|time| time.elapsed() < MAX_PAUSE)
     }
 
     /// Returns once the client has no session, or after at most `duration`.

@@ -15,7 +15,7 @@ use super::{
     create_timeout_error,
     leader_search::{ClientKind, LeaderSearch, MIN_HEALTHY_SESSION_DURATION},
     open_session,
-    turns::{MAX_RELAY_WAIT, Turn, TurnSchedule},
+    turns::{MAX_RELAY_WAIT, TURN_DURATION, Turn, TurnSchedule},
 };
 use crate::protocol::SessionRequest;
 
@@ -62,6 +62,7 @@ pub(super) struct RouteSelector {
     pub turns: TurnSchedule,
     /// When `direct` is dropped, unless it has found a session.
     turn_end: Option<Instant>,
+    has_most_of_turn: bool,
     /// How often `fallback_time` has moved since the relay's last answer.
     postponement_count: u32,
     relay_attempt: Option<RelayAttempt>,
@@ -86,6 +87,7 @@ impl RouteSelector {
             fallback_time: None,
             turns: TurnSchedule::default(),
             turn_end: None,
+            has_most_of_turn: false,
             postponement_count: 0,
             relay_attempt: None,
             is_awaiting_relay: false,
@@ -145,6 +147,10 @@ impl RouteSelector {
                 () = poll_optional(fallback_time.map(sleep_until)) => self.start_fallback(),
                 () = poll_optional(turn_end.map(sleep_until)) => {
                     self.direct = None;
+                    // A search that began late in the turn has had no time to succeed.
+                    if self.has_most_of_turn {
+                        self.turns.record_failed_turn();
+                    }
                     self.request_direct_search();
                 }
             }
@@ -215,7 +221,7 @@ impl RouteSelector {
             Turn::StartsAt(time) => self.fallback_time = Some(time),
             Turn::EndsAt(time) => {
                 self.direct = Some(LeaderSearch::new(Arc::clone(&self.replicas), ClientKind::NodeInTurn));
-                self.turn_end = Some(time);
+                (self.turn_end, self.has_most_of_turn) = (Some(time), time >= Instant::now() + TURN_DURATION / 2);
             }
         }
     }

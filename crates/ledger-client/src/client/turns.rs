@@ -13,6 +13,8 @@ use super::backoff::apply_jitter;
 pub(super) const TURN_DURATION: Duration = Duration::from_secs(6);
 /// No relay delays a node's direct attempts by more. A heartbeat stays recent for longer, even at ticks of 25 ms.
 pub(super) const MAX_RELAY_WAIT: Duration = Duration::from_secs(16);
+/// A turn without a session shows that the ledger is at fault. The wait then doubles, up to this factor.
+const MAX_WAIT_FACTOR: u32 = 4;
 const MAX_SMALL_NODE_COUNT: usize = 1000;
 /// Up to `MAX_RELAY_WAIT`, at most 2,500 nodes start their turn in a second.
 const WAIT_PER_NODE: Duration = Duration::from_micros(800);
@@ -33,6 +35,7 @@ pub(super) struct TurnSchedule {
     /// Since when the node has lacked a session or an answer. A new session alone does not reset it.
     outage_start: Option<Instant>,
     turn: Option<Turn>,
+    failed_turn_count: u32,
 }
 
 impl TurnSchedule {
@@ -52,7 +55,12 @@ impl TurnSchedule {
     }
 
     pub fn record_answer(&mut self) {
-        (self.outage_start, self.turn) = (None, None);
+        (self.outage_start, self.turn, self.failed_turn_count) = (None, None, 0);
+    }
+
+    /// Reports that no replica has accepted the node during a whole turn.
+    pub fn record_failed_turn(&mut self) {
+        self.failed_turn_count += 1;
     }
 
     /// Returns the current or the next turn. One that is due lasts from this call on.
@@ -61,7 +69,10 @@ impl TurnSchedule {
         let start_time = match self.turn {
             _ if !self.has_gaps() => return Turn::Unlimited,
             Some(Turn::EndsAt(end_time)) if now < end_time => return Turn::EndsAt(end_time),
-            Some(Turn::EndsAt(end_time)) => end_time + apply_jitter(self.max_wait),
+            Some(Turn::EndsAt(end_time)) => {
+                end_time
+                    + apply_jitter(self.max_wait * 2_u32.saturating_pow(self.failed_turn_count).min(MAX_WAIT_FACTOR))
+            }
             Some(Turn::StartsAt(start_time)) => start_time,
             None | Some(Turn::Unlimited) => outage_start + apply_jitter(self.max_wait),
         };
@@ -90,6 +101,19 @@ mod tests {
                 }
             }
             assert!(start_counts.iter().all(|count| *count < 2900.max(node_count / 7)), "{start_counts:?}");
+        }
+    }
+
+    #[test]
+    fn wait_doubles_after_each_turn_that_the_ledger_has_failed() {
+        let (mut schedule, mut now) = (TurnSchedule::default(), Instant::now());
+        schedule.set_node_count(20_000);
+        for max_wait in [1, 2, 4, 4].map(|factor| factor * MAX_RELAY_WAIT) {
+            let Turn::StartsAt(time) = schedule.enter_turn(now) else { panic!("expected a wait") };
+            assert!((max_wait / 2..=max_wait).contains(&(time - now)));
+            schedule.enter_turn(time);
+            schedule.record_failed_turn();
+            now = time + TURN_DURATION;
         }
     }
 
