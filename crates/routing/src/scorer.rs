@@ -154,7 +154,7 @@ impl<'a> EdgeScorer<'a> {
         }
         penalty += knowledge.absences.get_penalty(payer);
         if let failure_count @ 2.. = query.excluded_channels.len() {
-            let channel_count = self.graph.get_adjacency(payer).edges.len();
+            let channel_count = self.graph.get_neighbors(payer).len();
             penalty += SMALL_NODE_PENALTY * (failure_count - 1) as f32 / channel_count as f32;
         }
         if !knowledge.quotes.is_empty() {

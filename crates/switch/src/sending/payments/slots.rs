@@ -25,7 +25,9 @@ impl OutboundPayments {
         let active = self.get_active(index).filter(|active| active.is_in_burst && active.is_windowed())?;
         let channel = router.find_busy_channel(Timestamp(context.now().0), index, &context.node_id, &route.hops)?;
         let age_ms = context.now().ms_since(active.deadline_terms.requested_at);
-        let timeout_ms = active.deadline_terms.timeout_seconds.map_or(u64::MAX, |seconds| u64::from(seconds) * 1000);
+        // A granted reservation continues after the timeout.
+        let timeout_ms = active.deadline_terms.timeout_seconds.map(|seconds| u64::from(seconds) * 1000);
+        let timeout_ms = timeout_ms.filter(|timeout_ms| *timeout_ms > age_ms).unwrap_or(u64::MAX);
         let end_ms = match age_ms {
             ..BURST_DURATION_MS => BURST_DURATION_MS,
             _ if age_ms < MAX_AGE_MS && self.window.is_draining(context.now()) => age_ms + CHECK_INTERVAL_MS,
@@ -35,6 +37,6 @@ impl OutboundPayments {
             }
         };
         router.queue_for_slot(index, channel);
-        Some(Step::AwaitSlot { delay_ms: end_ms.min(timeout_ms).saturating_sub(age_ms).max(1) })
+        Some(Step::AwaitSlot { delay_ms: end_ms.min(timeout_ms) - age_ms })
     }
 }
