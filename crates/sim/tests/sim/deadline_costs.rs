@@ -123,3 +123,33 @@ fn receiver_that_has_missed_a_stall_of_the_ledger_is_paid() {
     assert_all_settle(&mut world, 1);
     assert_promises(&mut world);
 }
+
+/// A pays D over B and C. Two other senders withhold a settle each, so D refuses every deadline from B and C for some seconds.
+#[test]
+fn payment_whose_parts_are_refused_takes_one_route_or_waits() {
+    for (amount_msat, expected_route_count) in [(Msat(730_000_000), 1), (DEPOSIT, 2)] {
+        let mut scenario = build_scenario(&[[A, B], [B, D], [A, C], [C, D], [E, B], [E + 1, C]]);
+        for index in [1, 3] {
+            let channel = &mut scenario.topology.channels[index];
+            (channel.capacity_msat, channel.first_balance_msat) = (DEPOSIT, Some(DEPOSIT));
+        }
+        let mut world = start_scenario(&scenario, |config| config.is_checked = false);
+        world.run_for(100);
+        capture_messages(&mut world, |envelope| {
+            envelope.target >= E && matches!(envelope.payload, Payload::Peer(PeerMessage::Fulfill { .. }))
+        });
+        for sender in [E, E + 1].repeat(2) {
+            let (amount_msat, min_claim_window_ms) = (Msat(130_000_000), Some(1000));
+            let request = InvoiceRequest { amount_msat, min_claim_window_ms, ..build_request(Settle, 100) };
+            let invoice = create_invoice(&mut world, D, request);
+            pay_with_retries(&mut world, sender, &invoice).unwrap();
+        }
+        world.run_for(300);
+        let invoice = create_invoice(&mut world, D, InvoiceRequest { amount_msat, ..InvoiceRequest::default() });
+        pay_with_retries(&mut world, A, &invoice).unwrap();
+        wait_until(&mut world, |world| get_status(world, A, invoice.payment_hash) != PaymentStatus::Pending);
+        let view = world.find_switch(A).unwrap().find_payment_by_hash(&invoice.payment_hash).unwrap();
+        assert_eq!((view.status, view.routes.len()), (PaymentStatus::Settled, expected_route_count), "{view:?}");
+        assert!(view.attempt_count > 2, "{view:?}");
+    }
+}

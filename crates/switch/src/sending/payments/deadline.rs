@@ -59,7 +59,8 @@ pub(crate) struct DeadlineTerms {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct DeadlineHistory {
     missed_count: u32,
-    is_refused: bool,
+    /// The attempts whose deadline the receiver has refused.
+    refusal_count: u32,
     has_expired_at_receiver: bool,
     /// The payment has backed off since its last attempt, and not yet returned to the routes that have failed.
     has_waited: bool,
@@ -131,6 +132,17 @@ impl OutboundPayments {
 }
 
 impl ActivePayment {
+    /// Returns whether the receiver refuses parts even with the latest deadline, while one route could do without any.
+    pub(super) fn are_parts_refused(&self) -> bool {
+        self.deadline_history.refusal_count >= 2 && self.deadline_terms.timeout_seconds.is_none()
+    }
+
+    /// Returns whether the receiver has refused a deadline that the next attempt would have too. Without `timeout_seconds`, the
+    /// third refusal shows that only parts carry the amount.
+    fn waits_after_refusal(&self) -> bool {
+        self.deadline_history.refusal_count > if self.deadline_terms.timeout_seconds.is_some() { 0 } else { 2 }
+    }
+
     pub(super) fn has_missed_deadline(&self) -> bool {
         self.deadline_history.missed_count > 0
     }
@@ -187,7 +199,7 @@ impl ActivePayment {
         // Without a timeout, a deadline must not fail a payment that the expiry would have let settle.
         // A channel that lacks slots may take only short HTLCs.
         let is_last = !can_retry && !route.prepayments.has_scarce_slots;
-        let is_risky = is_last || self.deadline_history.is_refused || context.ticks.is_disconnected();
+        let is_risky = is_last || self.deadline_history.refusal_count > 0 || context.ticks.is_disconnected();
         if self.terms.expiry.get_final_expiry().is_some() || (is_risky && timeout_seconds.is_none()) {
             return None;
         }
@@ -239,15 +251,16 @@ impl ActivePayment {
                 if matches!(step, Step::Fail(_)) { self.exclude_channel(last_scid, code.as_str()) } else { step }
             }
             (Some(DeadlineRefused), step) if is_from_receiver && has_deadline => {
-                self.deadline_history.is_refused = true;
-                match self.deadline_terms.timeout_seconds {
-                    Some(_) => self.back_off(context, attempt_count).unwrap_or(step),
-                    None => Step::Attempt,
+                self.deadline_history.refusal_count += 1;
+                if self.waits_after_refusal() {
+                    self.back_off(context, attempt_count).unwrap_or(step)
+                } else {
+                    Step::Attempt
                 }
             }
             // The receiver still has an earlier attempt, and only one with a deadline can replace that.
             (Some(InvoicePaymentPending), step) if is_from_receiver => {
-                self.deadline_history.is_refused = false;
+                self.deadline_history.refusal_count = 0;
                 self.back_off(context, attempt_count).unwrap_or(step)
             }
             (Some(PeerUnavailable), step) if self.count_remaining_attempts(attempt_count) <= PACED_ATTEMPT_COUNT => {
@@ -274,8 +287,7 @@ impl ActivePayment {
         let later_count = self.count_remaining_attempts(attempt_count).saturating_sub(1);
         let paced_ms = remaining_ms.saturating_sub(BASE_BACKOFF_MS).unbounded_shr(2 * later_count);
         let delay_ms = paced_ms.max(BASE_BACKOFF_MS << attempt_count.min(MAX_DOUBLING_COUNT));
-        let DeadlineHistory { missed_count, is_refused, .. } = self.deadline_history;
-        let may_wait = missed_count > 0 || (is_refused && self.deadline_terms.timeout_seconds.is_some());
+        let may_wait = self.deadline_history.missed_count > 0 || self.waits_after_refusal();
         (may_wait && remaining_ms > 0).then(|| {
             self.deadline_history.has_waited = true;
             Step::Backoff { delay_ms: delay_ms.min(remaining_ms) }

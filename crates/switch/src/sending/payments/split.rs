@@ -48,6 +48,7 @@ impl RoutePlanner<'_> {
     ) -> Option<Vec<Vec<RouteHop>>> {
         let payment = self.payment;
         let is_promising = match route {
+            Ok(_) if payment.are_parts_refused() => false,
             Ok(route) => payment.last_failure.is_some() || !is_evidently_likely(&route.hops),
             Err(Limit::Connectivity) => payment.parts.has_oversized_part || !payment.parts.depleted_channels.is_empty(),
             Err(_) => true,
