@@ -1,9 +1,9 @@
 //! Expected failures, as in `known_issues`, for payments, forwards and their accounting.
 
-use sablewire_api::{CommandError, HoldAction::Settle, PaymentStatus};
-use sablewire_proto::{Msat, wire::PeerMessage};
+use sablewire_api::{CommandError, HoldAction::Settle, InvoiceRequest, PaymentOptions, PaymentStatus};
+use sablewire_proto::{Msat, ledger::LedgerRequest, wire::PeerMessage};
 use sablewire_scenario::FaultAction::{EmptyDisk, Kill};
-use sablewire_sim::{LEDGER, Payload};
+use sablewire_sim::{LEDGER, Payload, World, WorldConfig};
 
 use crate::{payment_flow::start_default_network, support::*};
 
@@ -69,4 +69,31 @@ fn expiry_limit_of_an_empty_disk_admits_default_payments_after_an_outage() {
     assert_route_is_usable(&mut world, &[A, B]);
     let payment_hash = send_payment(&mut world, &[A, B, C], Settle, 0);
     assert_eq!(get_status(&world, A, payment_hash), PaymentStatus::Settled, "K246: the forward is refused");
+}
+
+/// D withholds each settle, and C never registers. The fee of one forward does not pay for B's transaction, and no two overlap.
+#[test]
+#[should_panic(expected = "K363:")]
+fn customer_passes_a_channel_whose_withheld_settles_have_lapsed_one_at_a_time() {
+    let mut scenario = build_scenario(&[[A, B], [B, C], [D, B]]);
+    scenario.topology.channels[1].first_balance_msat = Some(Msat(20 * AMOUNT.0));
+    let mut world = World::new(&scenario, WorldConfig::new(1000, Default::default())).unwrap();
+    world.run_for(1000);
+    capture_messages(&mut world, |envelope| match envelope.payload {
+        Payload::Peer(PeerMessage::Fulfill { .. }) => envelope.target == D,
+        Payload::Request(LedgerRequest::QueryRegistry { .. }) => envelope.source == D,
+        Payload::Request(LedgerRequest::Submit(_)) => envelope.source == C,
+        _ => false,
+    });
+    for _ in 0..25 {
+        let invoice =
+            create_invoice(&mut world, C, InvoiceRequest { amount_msat: Msat(800_000), ..Default::default() });
+        let options = PaymentOptions { timeout_seconds: Some(1), ..build_options(&world, &[D, B, C], None) };
+        world.execute_command(D, |switch| switch.send_payment(invoice, options).unwrap());
+        world.run_for(4000);
+    }
+    world.run_for(600_000);
+    let payment_hash = send_payment(&mut world, &[A, B, C], Settle, 0);
+    let Msat(fee_msat) = get_totals(&world, D).upfront_fee_paid_msat;
+    assert_eq!(get_status(&world, A, payment_hash), PaymentStatus::Settled, "K363: the jam has cost {fee_msat} msat");
 }
