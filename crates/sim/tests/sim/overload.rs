@@ -307,3 +307,16 @@ fn unreachable_receivers_delay_no_payment_to_another() {
         assert_eq!(prompt_count, reachable_indices.len(), "{action:?}");
     }
 }
+
+#[test]
+fn burst_on_very_slow_links_settles() {
+    for (payment_count, round_trip_ms, kbit_per_second) in [(300, 300, 256), (300, 0, 96), (200, 100, 64)] {
+        let mut world = start_default_network(&[[A, B], [B, C]]);
+        for nodes in [[A, B], [B, C]] {
+            replace_link(&mut world, nodes, round_trip_ms, Some(kbit_per_second));
+        }
+        (0..payment_count).for_each(|_| start_payment(&mut world, [A, C]));
+        assert_all_settle(&mut world, payment_count);
+        assert_promises(&mut world);
+    }
+}

@@ -51,6 +51,19 @@ impl AddBacklog {
         });
     }
 
+    /// Records the answer to a ping, which can precede the first fulfill by seconds. A shorter delay can be the peer's write.
+    pub fn record_answer(&mut self, now: NodeTime, delay_ms: u64) {
+        if delay_ms >= MAX_QUEUE_MS && self.acknowledged_queue_length >= MIN_LIMIT {
+            self.record_delay(now, delay_ms);
+        }
+    }
+
+    /// While the peer `is_stalled`, the link may be too slow for the adds that it has, and no limit shows that yet.
+    pub fn is_full(&self, now: NodeTime, staged_count: usize, is_stalled: bool) -> bool {
+        (is_stalled && self.add_count >= 2 * MIN_LIMIT)
+            || self.get_usage(now, staged_count).is_some_and(|(add_count, limit)| add_count >= limit)
+    }
+
     /// Returns the number of unacknowledged and staged adds and their limit, if there is one.
     pub fn get_usage(&self, now: NodeTime, staged_count: usize) -> Option<(u64, u64)> {
         self.limit.filter(|(_, end)| now < *end).map(|(limit, _)| (self.add_count + staged_count as u64, limit))

@@ -5,6 +5,13 @@ use crate::runtime::NodeTime;
 /// An answer is late if it exceeds the least round trip by this, half of that round trip, and `TYPICAL_DELAY_FACTOR` typical delays.
 const MIN_LATENESS_MS: u64 = 50;
 const TYPICAL_DELAY_FACTOR: u64 = 4;
+/// Beyond this mean delay of the routes, the threshold grows `ROUTE_DELAY_FACTOR` times as fast. A detour then meets the
+/// same queues, and its cost lengthens them. See journal/near-capacity.md.
+const MIN_ROUTE_DELAY_MS: f32 = 30.0;
+const ROUTE_DELAY_FACTOR: f32 = 12.0;
+/// A fifth of the routes cannot raise the mean to `MIN_ROUTE_DELAY_MS`, however slow they are.
+const MAX_ROUTE_SAMPLE_MS: u16 = 150;
+const ROUTE_SAMPLE_WEIGHT: f32 = 0.0625;
 /// Bounds the effect of one sample on a mean.
 const MAX_SAMPLE_MS: u64 = 1000;
 const MIN_PING_DELAY_MS: u64 = 100;
@@ -23,6 +30,9 @@ const MAX_PROBATION_MS: u64 = 25_000;
 pub(crate) struct TypicalDelays {
     /// The median of the links' mean delays.
     pub queue_ms: u64,
+    /// The mean queueing delay behind the peers that answer in time. The median of a node with mostly idle peers misses
+    /// that every busy node waits for a core.
+    route_ms: f32,
     /// The mean time from an add to its fulfill.
     response_ms: u64,
     pub is_review_scheduled: bool,
@@ -57,6 +67,10 @@ impl TypicalDelays {
         self.response_ms = update_mean(self.response_ms, response_ms);
     }
 
+    pub fn record_route_delay(&mut self, delay_ms: u16) {
+        self.route_ms += ROUTE_SAMPLE_WEIGHT * (f32::from(delay_ms.min(MAX_ROUTE_SAMPLE_MS)) - self.route_ms);
+    }
+
     /// Returns how long an add waits for a fulfill or a release to acknowledge it, before a ping asks for that.
     pub fn compute_ping_delay_ms(&self, peer_timeout_ms: u64) -> u64 {
         (2 * self.response_ms + self.compute_lateness_ms(0)).max(MIN_PING_DELAY_MS).min(peer_timeout_ms / 4)
@@ -64,7 +78,8 @@ impl TypicalDelays {
 
     /// Returns the delay beyond the least round trip `round_trip_ms` from which an answer is late.
     pub fn compute_lateness_ms(&self, round_trip_ms: u64) -> u64 {
-        MIN_LATENESS_MS + round_trip_ms / 2 + TYPICAL_DELAY_FACTOR * self.queue_ms
+        let route_allowance_ms = (ROUTE_DELAY_FACTOR * (self.route_ms - MIN_ROUTE_DELAY_MS)).max(0.0) as u64;
+        MIN_LATENESS_MS + round_trip_ms / 2 + (TYPICAL_DELAY_FACTOR * self.queue_ms).max(route_allowance_ms)
     }
 }
 
@@ -86,7 +101,11 @@ impl PeerDelay {
     }
 
     pub fn is_stalled_or_slow(&self, now: NodeTime) -> bool {
-        self.wait.is_some_and(|wait| wait.stalled_at <= now) || (self.is_slow && self.is_on_probation(now))
+        self.is_stalled(now) || (self.is_slow && self.is_on_probation(now))
+    }
+
+    pub fn is_stalled(&self, now: NodeTime) -> bool {
+        self.wait.is_some_and(|wait| wait.stalled_at <= now)
     }
 
     /// Expects an answer at `due_at`. Without one the peer is stalled from `stalled_at` on. An earlier wait continues.
@@ -154,6 +173,17 @@ mod tests {
             let times_ms = list_slow_times(stall_ms, period_ms, stall_count);
             assert_eq!(times_ms.first().copied().zip(times_ms.last().copied()), expected, "{case_name}");
             assert!(times_ms.windows(2).all(|pair| pair[1] - pair[0] == 10), "{case_name}");
+        }
+    }
+
+    #[test]
+    fn lateness_grows_only_if_most_routes_have_queues() {
+        for (delays_ms, expected) in
+            [([20; 8], 50..51), ([0, 0, 0, 10, 10, 10, 10, 5000], 50..51), ([100; 8], 880..900)]
+        {
+            let mut delays = TypicalDelays::default();
+            delays_ms.into_iter().cycle().take(200).for_each(|delay_ms| delays.record_route_delay(delay_ms));
+            assert!(expected.contains(&delays.compute_lateness_ms(0)), "delays_ms {delays_ms:?}");
         }
     }
 

@@ -16,7 +16,7 @@ impl Link {
 
     /// A further add would make settles wait too long behind the unacknowledged ones.
     pub fn is_backlog_full(&self, now: NodeTime) -> bool {
-        self.get_backlog_usage(now).is_some_and(|(add_count, limit)| add_count >= limit)
+        self.backlog.is_full(now, self.staged.adds.len(), self.delay.is_stalled(now))
     }
 
     /// Returns the number of adds that the peer has not acknowledged and their limit, if there is one.
@@ -65,6 +65,9 @@ impl Link {
         let delay_ms = queue.delay_ms.saturating_sub(timing.queue.delay_ms).into();
         self.backlog.record_delay(context.now(), delay_ms);
         self.record_delay(context, delay_ms);
+        if !self.is_on_probation(context.now()) {
+            context.typical_delays.record_route_delay(timing.queue.delay_ms);
+        }
         Some(queue)
     }
 
@@ -83,6 +86,7 @@ impl Link {
 
     pub(super) fn record_answer(&mut self, context: &mut Context) {
         if let Some(delay_ms) = self.delay.finish_wait(context.now()) {
+            self.backlog.record_answer(context.now(), delay_ms);
             self.record_delay(context, delay_ms);
         }
     }

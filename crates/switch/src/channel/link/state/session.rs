@@ -428,8 +428,8 @@ impl Link {
         let (previous_sequence, was_responsive) =
             (self.channel.acknowledged_sequence(), self.is_responsive(context.now()));
         apply(&mut self.channel);
-        self.record_answer(context);
         self.backlog.record_acknowledgement(self.channel.acknowledged_sequence());
+        self.record_answer(context);
         while self.add_deadlines.front().is_some_and(|(sequence, _)| *sequence <= self.channel.acknowledged_sequence())
         {
             self.add_deadlines.pop_front();
