@@ -4,6 +4,9 @@ use crate::runtime::NodeTime;
 
 /// A payment is slow if it has waited longer than this in the queues of its route.
 pub(super) const SLOW_DELAY_MS: u16 = 300;
+/// Two payments with a longer delay start a congestion. A sender with few payments would otherwise need seconds to notice it.
+const SEVERE_DELAY_MS: u16 = 600;
+const SEVERE_SAMPLE_WEIGHT: f32 = 0.33;
 /// The time constant of the counts of recent payments.
 const RATE_PERIOD_MS: f32 = 500.0;
 /// The time constant of the highest recent rate, and of the usual delay.
@@ -139,17 +142,22 @@ impl SendRate {
     /// Records a payment that has settled after `duration_ms` in the window, and has waited `delay_ms` in queues.
     pub fn record_settle(&mut self, duration_ms: Option<u64>, delay_ms: u16, is_retry: bool) {
         self.settle_count += 1.0;
-        self.exit_count += f32::from(duration_ms.is_some());
         // Under load the waits that no fulfill reports grow too, and would enlarge the window.
         if let Some(duration_ms) = duration_ms.filter(|_| !is_retry && delay_ms <= SLOW_DELAY_MS / 2) {
             let base_ms = duration_ms.saturating_sub(delay_ms.into()) as f32;
             self.base_duration_ms += SAMPLE_WEIGHT * (base_ms - self.base_duration_ms);
         }
-        self.record_sample(delay_ms > SLOW_DELAY_MS);
+        self.record_sample(delay_ms);
     }
 
-    pub fn record_sample(&mut self, is_slow: bool) {
-        self.slow_share += SAMPLE_WEIGHT * (f32::from(is_slow) - self.slow_share);
+    /// Call it for each settled payment that `record_failure` has not counted.
+    pub fn record_exit(&mut self) {
+        self.exit_count += 1.0;
+    }
+
+    pub fn record_sample(&mut self, delay_ms: u16) {
+        let weight = if delay_ms > SEVERE_DELAY_MS { SEVERE_SAMPLE_WEIGHT } else { SAMPLE_WEIGHT };
+        self.slow_share += weight * (f32::from(delay_ms > SLOW_DELAY_MS) - self.slow_share);
         let is_mostly_slow = self.slow_share > SLOW_SHARES[0];
         self.slow_since = is_mostly_slow.then(|| self.slow_since.unwrap_or(self.decayed_at));
         self.is_congested |= is_mostly_slow;

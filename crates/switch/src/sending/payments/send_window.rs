@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use sablewire_proto::NodeId;
 
 use super::send_rate::{SLOW_DELAY_MS, SendRate, UsualDelay};
@@ -25,6 +25,8 @@ const MAX_REORDERING_MS: u64 = SLOW_DELAY_MS as u64;
 const POLL_INTERVAL_MS: u64 = 100;
 /// A congested lane queues as many payments as it starts in this many ms, and at least the second number.
 const QUEUE_CAPACITY: (f32, f32) = (5000.0, 256.0);
+/// The same while unrelated hops have queues. The backlogs of many small senders would outlast the overload by minutes.
+const WIDESPREAD_CAPACITY: (f32, f32) = (3000.0, 16.0);
 /// The same while it overflows.
 const OVERFLOW_CAPACITY: (f32, f32) = (500.0, 16.0);
 /// The longest wait in a lane that overflows. A longer backlog would keep the network congested after an overload.
@@ -110,6 +112,8 @@ pub(crate) struct SendWindow {
     /// With the time of their last slow payment.
     slow_receivers: HashMap<NodeId, NodeTime>,
     usual_delay: UsualDelay,
+    /// The active payments that have left their window because of `MAX_REORDERING_MS`.
+    overtaken_indices: HashSet<u64>,
     /// By payment index.
     waiters: HashMap<u64, Waiter>,
 }
@@ -144,16 +148,16 @@ impl Lane {
         self.rate.record_start();
     }
 
-    /// Removes a payment that has started at least `age_ms` before `time`, and returns its receiver and its start time.
-    fn pop_older_payment(&mut self, time: NodeTime, age_ms: u64) -> Option<(NodeId, NodeTime)> {
+    /// Removes a payment that has started at least `age_ms` before `time`, and returns its index, receiver and start time.
+    fn pop_older_payment(&mut self, time: NodeTime, age_ms: u64) -> Option<(u64, NodeId, NodeTime)> {
         loop {
             let index = *self.start_order.front()?;
             if self.in_flight.get(&index).is_some_and(|(_, start)| time.ms_since(*start) < age_ms) {
                 return None;
             }
             self.start_order.pop_front();
-            if let Some(entry) = self.in_flight.remove(&index) {
-                return Some(entry);
+            if let Some((receiver, start)) = self.in_flight.remove(&index) {
+                return Some((index, receiver, start));
             }
         }
     }
@@ -162,8 +166,24 @@ impl Lane {
         self.queued_hops.retain(|queued_hop| *queued_hop != hop);
         self.queued_hops.truncate(MAX_QUEUED_HOP_COUNT - 1);
         self.queued_hops.insert(0, hop);
+        self.is_overload_confirmed |= self.has_unrelated_queues();
+    }
+
+    fn has_unrelated_queues(&self) -> bool {
         let is_shared = |node| self.queued_hops.iter().all(|hop| hop.contains(node));
-        self.is_overload_confirmed |= self.queued_hops.len() >= WIDESPREAD_HOP_COUNT && !hop.iter().any(is_shared);
+        self.queued_hops.len() >= WIDESPREAD_HOP_COUNT && !self.queued_hops[0].iter().any(is_shared)
+    }
+
+    /// Returns how many payments may wait in a congestion.
+    fn compute_capacity(&self, now: NodeTime) -> f32 {
+        let (duration_ms, min_count) = if now < self.overflow_end {
+            OVERFLOW_CAPACITY
+        } else if self.has_unrelated_queues() {
+            WIDESPREAD_CAPACITY
+        } else {
+            QUEUE_CAPACITY
+        };
+        (self.rate.get_peak_starts_per_ms() * duration_ms).max(min_count)
     }
 }
 
@@ -191,10 +211,8 @@ impl SendWindow {
         self.set_time(now);
         let lane = &mut self.lanes[usize::from(self.is_slow_receiver(now, receiver))];
         lane.rate.record_request();
-        let (duration_ms, min_count) = if now < lane.overflow_end { OVERFLOW_CAPACITY } else { QUEUE_CAPACITY };
-        let capacity = (lane.rate.get_peak_starts_per_ms() * duration_ms).max(min_count);
         let share = if is_endorsed { 1.0 } else { UNENDORSED_SHARE };
-        let is_full = lane.rate.is_congested() && lane.count_waiters() as f32 >= share * capacity;
+        let is_full = lane.rate.is_congested() && lane.count_waiters() as f32 >= share * lane.compute_capacity(now);
         if is_full && (is_endorsed || lane.queues[1].is_empty()) {
             lane.record_loss(now, false);
         }
@@ -233,7 +251,6 @@ impl SendWindow {
         let mut deadline = since.add_ms(request.max_wait_ms);
         let is_draining = |lane: &Lane| {
             lane.rate.is_draining()
-                && !lane.is_overload_confirmed
                 && lane.short_wait_end <= *since
                 && lane.queues[usize::from(request.is_endorsed)].contains(&index)
         };
@@ -254,6 +271,7 @@ impl SendWindow {
 
     /// Frees the payment's entry in its window or its queue. Unless `record_settle` has preceded, it counts as a failure.
     pub fn finish_payment(&mut self, now: NodeTime, waits: &mut WaitQueue, index: u64) {
+        self.overtaken_indices.remove(&index);
         if self.waiters.remove(&index).is_some() {
             self.lanes.iter_mut().flat_map(|lane| &mut lane.queues).for_each(|queue| _ = queue.remove(&index));
         } else if self.has_waiters() {
@@ -298,10 +316,16 @@ impl SendWindow {
         let entry = self.lanes.iter_mut().find_map(|lane| lane.in_flight.remove(&index));
         let lane = &mut self.lanes[lane_index];
         lane.rate.record_settle(entry.map(|(_, start)| now.ms_since(start)), sample.delay_ms, sample.is_retry);
+        if entry.is_some() || !self.overtaken_indices.contains(&index) {
+            lane.rate.record_exit();
+        }
         if sample.delay_ms > SLOW_DELAY_MS {
             return lane.record_queued_hop(sample.hop);
         }
-        while let Some((_, start)) = entry.and_then(|(_, start)| lane.pop_older_payment(start, MAX_REORDERING_MS)) {
+        while let Some((index, _, start)) =
+            entry.and_then(|(_, start)| lane.pop_older_payment(start, MAX_REORDERING_MS))
+        {
+            self.overtaken_indices.insert(index);
             lane.rate.record_failure(now.ms_since(start));
         }
         if sample.delay_ms <= PROMPT_DELAY_MS {
@@ -317,7 +341,7 @@ impl SendWindow {
     pub fn record_refusal(&mut self, now: NodeTime, index: u64, receiver: NodeId) -> bool {
         let lane_index = self.select_sampled_lane(now, index, receiver, u16::MAX);
         let lane = &mut self.lanes[lane_index];
-        lane.rate.record_sample(true);
+        lane.rate.record_sample(u16::MAX);
         lane.is_overload_confirmed = true;
         lane.rate.is_congested()
     }
@@ -364,7 +388,7 @@ impl SendWindow {
 
     fn set_time(&mut self, now: NodeTime) {
         for lane_index in 0..self.lanes.len() {
-            while let Some((receiver, _)) = self.lanes[lane_index].pop_older_payment(now, MAX_COUNTED_AGE_MS) {
+            while let Some((_, receiver, _)) = self.lanes[lane_index].pop_older_payment(now, MAX_COUNTED_AGE_MS) {
                 self.mark_slow_receiver(now, receiver);
             }
             let lane = &mut self.lanes[lane_index];
@@ -415,6 +439,18 @@ mod tests {
             let mut window = build_window((0..=10_000).step_by(1000), hops);
             assert_eq!(count_starts(&mut window, 10_000, SLOW_RECEIVER), expected, "hops {hops:?}");
             assert_eq!(count_starts(&mut window, 10_000, NodeId([9; 32])), 20, "hops {hops:?}");
+        }
+    }
+
+    #[test]
+    fn severe_delays_to_two_receivers_limit_a_sender() {
+        for (delay_ms, expected) in [(600, 20), (601, 16)] {
+            let mut window = SendWindow::default();
+            for receiver in [1, 2].map(|byte| NodeId([byte; 32])) {
+                let sample = RouteSample { delay_ms, hop: [receiver; 2], is_retry: false };
+                window.record_settle(NodeTime(1000), 0, receiver, sample);
+            }
+            assert_eq!(count_starts(&mut window, 1000, NodeId([9; 32])), expected, "delay_ms {delay_ms}");
         }
     }
 
