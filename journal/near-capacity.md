@@ -24,7 +24,8 @@ Each cell has the victims' first attempts, and the p99 in ms:
 | 6 times, and longer ping and peer timeouts | 84%; 927 | 78%; 1,182 | 69%; 1,956 | 56%; 7,343 |
 
 The kept rule is as steep as the third row near the capacity, and adds nothing below a mean of 30 ms. A plain multiple would also hide one slow machine among eight (calculated).
-A prompt peer can raise its payer's threshold by up to 1.4 s with false reports. That delays only the avoidance of other peers, not their timeout.
+A prompt peer can raise its payer's threshold by up to 1.4 s with false reports. A model tester noted that this would hide another peer's stall, so a stall takes at most 500 ms longer to detect.
+Repeated delays below that threshold can still be hidden.
 
 **It does not move the load at which the p99 passes 250 ms.** That is about 84% of the CPU there, before any refusal, and what remains is the wait for a core.
 Four and sixteen times the scheduling weight for busy nodes, and later pings, gained nothing.

@@ -12,6 +12,8 @@ const ROUTE_DELAY_FACTOR: f32 = 12.0;
 /// A fifth of the routes cannot raise the mean to `MIN_ROUTE_DELAY_MS`, however slow they are.
 const MAX_ROUTE_SAMPLE_MS: u16 = 150;
 const ROUTE_SAMPLE_WEIGHT: f32 = 0.0625;
+/// Any peer can report queues, which must not hide the stall of another.
+const MAX_STALL_ALLOWANCE_MS: f32 = 250.0;
 /// Bounds the effect of one sample on a mean.
 const MAX_SAMPLE_MS: u64 = 1000;
 const MIN_PING_DELAY_MS: u64 = 100;
@@ -78,7 +80,17 @@ impl TypicalDelays {
 
     /// Returns the delay beyond the least round trip `round_trip_ms` from which an answer is late.
     pub fn compute_lateness_ms(&self, round_trip_ms: u64) -> u64 {
-        let route_allowance_ms = (ROUTE_DELAY_FACTOR * (self.route_ms - MIN_ROUTE_DELAY_MS)).max(0.0) as u64;
+        self.compute_threshold_ms(round_trip_ms, f32::INFINITY)
+    }
+
+    /// Returns the delay of a ping from which its peer is stalled.
+    pub fn compute_stall_ms(&self, round_trip_ms: u64) -> u64 {
+        2 * self.compute_threshold_ms(round_trip_ms, MAX_STALL_ALLOWANCE_MS)
+    }
+
+    fn compute_threshold_ms(&self, round_trip_ms: u64, max_allowance_ms: f32) -> u64 {
+        let route_allowance_ms =
+            (ROUTE_DELAY_FACTOR * (self.route_ms - MIN_ROUTE_DELAY_MS)).clamp(0.0, max_allowance_ms) as u64;
         MIN_LATENESS_MS + round_trip_ms / 2 + (TYPICAL_DELAY_FACTOR * self.queue_ms).max(route_allowance_ms)
     }
 }
@@ -184,6 +196,7 @@ mod tests {
             let mut delays = TypicalDelays::default();
             delays_ms.into_iter().cycle().take(200).for_each(|delay_ms| delays.record_route_delay(delay_ms));
             assert!(expected.contains(&delays.compute_lateness_ms(0)), "delays_ms {delays_ms:?}");
+            assert!(delays.compute_stall_ms(0) <= 600, "delays_ms {delays_ms:?}");
         }
     }
 

@@ -75,7 +75,8 @@ impl Link {
         self.round_trip.record_ping(context.now());
         if self.round_trip.has_sample() {
             let due_at = context.now().add_ms(self.round_trip.get_minimum_ms());
-            self.delay.start_wait(due_at, due_at.add_ms(2 * self.compute_lateness_ms(context)));
+            let stall_ms = context.typical_delays.compute_stall_ms(self.round_trip.get_minimum_ms());
+            self.delay.start_wait(due_at, due_at.add_ms(stall_ms));
         }
     }
 
