@@ -12,7 +12,7 @@ use std::{
 };
 
 use tokio::{
-    sync::{Semaphore, SemaphorePermit},
+    sync::{Semaphore, SemaphorePermit, watch},
     time::{Instant, timeout},
 };
 
@@ -28,6 +28,7 @@ const DIRECT_QUEUE_LENGTH: usize = 32;
 
 struct Capacity {
     permits: Semaphore,
+    is_paused: watch::Sender<bool>,
     /// The latest return time of any share.
     last_return_time: Mutex<Instant>,
 }
@@ -48,7 +49,8 @@ struct ReturnSchedule {
 impl HandshakeAdmission {
     /// At most `thread_count` handshakes compute at once.
     pub fn new(thread_count: usize) -> Self {
-        let capacity = Capacity { permits: Semaphore::new(thread_count), last_return_time: Instant::now().into() };
+        let (permits, is_paused) = (Semaphore::new(thread_count), watch::Sender::new(false));
+        let capacity = Capacity { permits, is_paused, last_return_time: Instant::now().into() };
         Self::with_capacity(Arc::new(capacity), DIRECT_QUEUE_LENGTH)
     }
 
@@ -63,6 +65,11 @@ impl HandshakeAdmission {
         Self { capacity, queue_permits: Semaphore::new(queue_length), admitted_count: AtomicU64::new(0), schedule }
     }
 
+    /// While `is_paused`, no handshake of any share starts. For a server that has yet to finish the work of the admitted clients.
+    pub fn set_paused(&self, is_paused: bool) {
+        self.capacity.is_paused.send_if_modified(|value| std::mem::replace(value, is_paused) != is_paused);
+    }
+
     /// Returns whether a refused client has yet to return.
     pub fn is_awaiting_clients(&self) -> bool {
         Instant::now() < *self.capacity.last_return_time.lock().unwrap()
@@ -73,7 +80,9 @@ impl HandshakeAdmission {
         let initial_count = self.admitted_count.load(Relaxed);
         let acquire = async {
             let _queue_permit = self.queue_permits.acquire().await;
-            self.capacity.permits.acquire().await.expect("the semaphore is never closed")
+            let permit = self.capacity.permits.acquire().await.expect("the semaphore is never closed");
+            _ = self.capacity.is_paused.subscribe().wait_for(|is_paused| !is_paused).await;
+            permit
         };
         let result = timeout(MAX_ADMISSION_WAIT, acquire).await;
         let admitted_count = self.admitted_count.fetch_add(result.is_ok().into(), Relaxed) - initial_count;
@@ -137,6 +146,19 @@ mod tests {
         let shares = (0..12).map(|_| admit_clients(Arc::new(admission.create_share()), 100));
         let results = shares.collect::<JoinSet<_>>().join_all().await;
         assert!(results.iter().all(|(duration, _)| *duration < Duration::from_secs(4)), "{results:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn paused_admission_delays_a_client_and_then_refuses_it() {
+        let admission = Arc::new(HandshakeAdmission::new(1));
+        for (pause_ms, expected_refusal_count) in [(200, 0), (400, 1)] {
+            admission.set_paused(true);
+            let client = tokio::spawn(admit_clients(Arc::new(admission.create_share()), 1));
+            tokio::time::sleep(Duration::from_millis(pause_ms)).await;
+            admission.set_paused(false);
+            let (duration, refusal_count) = client.await.unwrap();
+            assert_eq!((duration >= Duration::from_millis(pause_ms), refusal_count), (true, expected_refusal_count));
+        }
     }
 
     #[tokio::test(start_paused = true)]

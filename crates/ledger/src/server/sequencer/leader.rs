@@ -27,6 +27,9 @@ use crate::{
 const PIPELINE_DEPTH: Duration = Duration::from_millis(400);
 /// Requests delay a block, or the release of an answer, by this time and one batch.
 const REQUEST_TIME_SLICE: Duration = Duration::from_millis(1);
+/// While more sessions wait for their first answers, no handshake starts. They would otherwise all finish last, and their nodes
+/// would take that for a fault of their relays.
+const MAX_SETUP_COUNT: usize = 128;
 /// Grants are free, so a flood of requests must not cause a durable write for each.
 const MIN_GRANT_INTERVAL: Duration = Duration::from_millis(5);
 /// While a step is in flight.
@@ -104,10 +107,12 @@ impl Leader {
             next_push_time: now,
             context,
         };
-        runtime.block_on(async {
+        let result = runtime.block_on(async {
             leader.collect_checkpoints(inputs).await?;
             leader.serve_clients(inputs, thread_count).await
-        })
+        });
+        leader.context.hints.admission.set_paused(false);
+        result
     }
 
     /// If the directory may be an old copy, gives every running node the time to prove it. An answer to a node that has
@@ -158,6 +163,7 @@ impl Leader {
                 }
             }
             self.requests.poll_pool(thread_count)?;
+            self.context.hints.admission.set_paused(self.requests.setup_count > MAX_SETUP_COUNT);
             let now = self.update_time();
             let due_times = [
                 self.review_absences(),

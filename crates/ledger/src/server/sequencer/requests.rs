@@ -41,6 +41,8 @@ struct Batch {
     /// One for each request, or none if the batch has not been in the pool.
     results: Vec<SignatureResult>,
     cost: u64,
+    /// It starts a session, and has the highest priority.
+    is_setup: bool,
 }
 
 pub(super) struct RequestQueue {
@@ -49,6 +51,8 @@ pub(super) struct RequestQueue {
     ready_batches: FairQueue<Batch>,
     unsigned_batches: FairQueue<(Batch, Vec<Option<SignatureTask>>)>,
     running_batches: JoinSet<Batch>,
+    /// The batches in `ready_batches` that have `is_setup`.
+    pub setup_count: usize,
 }
 
 pub(super) fn count_pool_threads() -> usize {
@@ -110,6 +114,7 @@ impl RequestQueue {
             ready_batches: FairQueue::new(),
             unsigned_batches: FairQueue::new(),
             running_batches: JoinSet::new(),
+            setup_count: 0,
         }
     }
 
@@ -137,7 +142,15 @@ impl RequestQueue {
         // A node can get its first channel during a session.
         let (is_funded, now) = (state.is_funded(&priority.node_id), Instant::now());
         let cost = requests.iter().map(|request| priority.charge_request(request, is_funded, now)).sum();
-        let batch = Batch { connection_id, requests, done_sender, results: Vec::new(), cost };
+        let is_setup = cost <= requests.iter().map(|request| u64::from(estimate_duration_us(request))).sum::<u64>()
+            && matches!(
+                requests.last(),
+                Some(
+                    LedgerRequest::AcquireNode(_) | LedgerRequest::Subscribe { .. } | LedgerRequest::Resubscribe { .. }
+                )
+            );
+        self.setup_count += usize::from(is_setup);
+        let batch = Batch { connection_id, requests, done_sender, results: Vec::new(), cost, is_setup };
         self.ready_batches.push(connection_id, cost, batch);
     }
 
@@ -156,7 +169,8 @@ impl RequestQueue {
     }
 
     fn take_batch(&mut self, service: &LedgerService) -> Option<Batch> {
-        let batch = self.ready_batches.pop()?;
+        let mut batch = self.ready_batches.pop()?;
+        self.setup_count -= usize::from(std::mem::take(&mut batch.is_setup));
         if !batch.results.is_empty() {
             return Some(batch);
         }
