@@ -39,7 +39,7 @@ A payment without a likely route starts several flows, and each of their steps v
 | --- | --- |
 | **A budget for each sender, in proportion to the graph's nodes** | Kept. It bounds the time whatever starts the search. **It has not run at this size** |
 | Plan on the workers | Still worthwhile, but one thread could then compute only some hundreds of plans a second |
-| Sparse potentials and frontiers | Not built. They would make each step independent of the graph's size |
+| Sparse potentials and frontiers | [Built later](multi-part-planner.md#time-on-20000-nodes), in place of the budget |
 
 Our first guess, payments that poll for a slot of their own channel, was not what the profile showed. They may be what starts the searches.
 

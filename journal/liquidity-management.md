@@ -33,5 +33,13 @@ Both modes are off by default, because they spend without a command. While they 
 In ten minutes of `sablewire experiment one-way-traffic`, automatic refills earned 5.68 times as much as neither mode, net of their costs, and fees that
 follow the balance 1.66 times. Each of six attackers paid at least 2.4 times what it made the mode spend. The [tables](../docs/liquidity.md#measurements) are of one run.
 
-The campaign barely tests refills: its payments rarely earn the cost of one, and 30,000 seeds had 2. Refills under faults therefore rest on the
-campaign's requested splices, which use the same code after the decision.
+## Refills under real faults
+
+The scenario `refills` of the promise check found no loss of funds, but two ways in which a restore stopped a forwarder's income.
+
+| finding | fix |
+| --- | --- |
+| Each restore forgot the deficit of its lost period. Five took the working balance from 2 million sat to 0.2 | The rebuild's transfers count as forwards |
+| A restore between a withdrawal and its deposit left the amount in the account, and the deficit could never be refilled | The withdrawal's nonce follows from the ledger's total, so the restored node can ask whether it was a refill. Depositing any lost withdrawal would undo an operator's `spliceout` |
+
+An empty disk still forgets the working balance, and a half-done refill.

@@ -40,9 +40,38 @@ simulations of [route-cache.md](route-cache.md), and lowered their attempts from
 
 A prior in which as many channels are full as empty gained 1 to 2 points on depleted balances, lost as much on even and skewed ones, and needed 20% more attempts on even ones. It was dropped.
 
+## Time on 20,000 nodes
+
+The planner [took down a busy sender](full-size-features.md). Resetting its arrays was the smaller part: most of the time went into flows that could not help. Mean times for 200 random pairs on the
+graph of `global --unpadded`, on a busy machine, with the same plans before and after:
+
+| Payment | Before, µs | After, µs | By |
+| --- | ---: | ---: | --- |
+| 20,000 sat, over its fee limit | 3,662 | 145 | One search shows that the amount fits the cheapest path |
+| More than the channels of its ends | 18,618 | 1 | The sum of those channels |
+| 40 million sat, with a tight fee limit | 6,999 | 4,043 | Pruning, and sparse resets and potentials |
+| 200 million sat, in 5 parts | 5,990 | 4,025 | The same |
+| 40 million sat | 1,100 | 1,055 | |
+
+A real split still takes milliseconds, because each step expands the earlier steps' nodes again at a reduced cost of 0. A fixed bound on the edges replaced the senders' budget.
+
+## Fees and attempts
+
+Means over the seeds 1 to 3, in 8 attempts. The fee is for a million sat on even balances, where LDK pays 160 sat.
+
+| Change | Delivered, % | Attempts | Fee, sat |
+| --- | ---: | ---: | ---: |
+| None | 97.75 | 1.777 | 461 |
+| A hop costs 0.03% beyond 20,000 sat | 97.73 | 1.787 | 299 |
+| That, and [a learned share of full channels](full-channel-prior.patch) | 97.72 | 1.786 | 296 |
+| That, without probes instead | 97.74 | 1.783 | 299 |
+| 0.005% beyond 5,000 sat | 97.56 | 1.820 | 181 |
+| **0.01% beyond 20,000 sat, twice the costs of risk, and 16 attempts** | 98.98 | 1.818 | 256 |
+| **That, and a channel that has carried a payment counts as not empty** | 98.98 | 1.787 | 256 |
+
+No cost function took a million sat on depleted balances to 95% in 8 attempts, since each untried hop fails 40% of the time. So balance failures now extend the default number of attempts, and LDK got 16 too.
+The cheapest variant would also change the routes of typical payments, for which the costs of time and load were tuned.
+
 ## What remains
 
-On depleted balances, 68 of 69 failures had used all 8 attempts: each untried hop fails 40% of the time, and no cost function changes that. With 16 attempts every case
-delivers over 97%. The protocol for parts should therefore not count each replacement of a part against the default of 8.
-
-LDK pays 1.2 to 3 times less in fees. A hop costs 0.2% of the amount here, so the search buys shorter routes and larger channels, at about 0.05% of the amount.
+LDK pays 1.25 to 2 times less in fees. It delivers 0.3 points more in one of the 18 cases, and needs up to 0.015 fewer attempts in two.

@@ -59,8 +59,7 @@ Both traces show limits that `c55bb2d` documents, and use no claim deadline, par
 
 ## Gaps
 
-- In that run only 4 payments used more than one route, and no check compares a forwarder's funds. Atomicity across routes thus rests on the simulator.
-- 119 of its payments failed with `deadline_refused`, which a receiver gives while it does not reach the ledger.
+- That run had only 4 payments over several routes. The scenario now has about 800, and checks every node's funds.
 - A settled payment's `hop_count` includes its refused parts.
-- Whoever has an invoice can make its other payers in parts fail with `invoice_payment_pending`, by renewing an incomplete set of 1 msat. This was only read.
+- Two further gaps, a blocked invoice and `deadline_refused`, [are closed](parts.md#sets-outages-and-large-payments).
 - The campaign rarely combines a copied write with a part or a parallel channel. Its generator should aim that fault at them.

@@ -54,14 +54,29 @@ reached 94.97% of the value. Three others were overloaded by other programs, and
 
 Parts added 0.3% to the instructions of a simulation in which every payment takes one route (`peacetime` with 50 nodes and 2,000 payments, under `cachegrind`).
 
+## Sets, outages and large payments
+
+| Problem | Decision |
+| --- | --- |
+| An invoice had one incomplete set, so its holder blocked other payers with parts of 1 msat | One set for each lock. A full channel displaces the smallest set for the invoice of the oldest. Displacing the smallest of all would let a single part evict an honest set |
+| A receiver without the ledger refused every part, although one route without a deadline settles | The onion says when the deadline is the expiry. The HTLC's own expiry cannot show that, because the last forwarder can shorten it |
+| A slow peer refused two parts together, and the second counted as a forwarder that ignores the flag | Parts that left before the first report do not count |
+
+The first result for the value was one lucky seed. Six simulated seeds delivered 93.6 to 99.5%. Traces of the largest payments had four causes:
+
+- Each refused part excluded its channel, and 64 exclusions ended the payment.
+- Small replacements split again until all 16 parts were taken, and a quarter of the amount then needed one route.
+- A channel that the payment's own parts had congested was excluded for good, and each lost prepayment of a part counted as a whole attempt.
+- 48 parts for each attempt were too few.
+
+The four fixes were only measured together. They took the seeds 23, 24 and 26 from 94.9, 95.0 and 98.0% to 100, 98.8 and 99.1%. [The manual](../docs/routing.md#unpadded-channels) has fresh seeds.
+Over twelve seeds the admission policy cost 0.11 points of the value on average, and 0.6 and 1.0 in two of them. Three more real runs, two commits earlier, delivered 99.4 to 100%, and one before those 96.9%.
+
 ## Open
 
-- About six of the preset's largest payments fail on real processes, with `insufficient_balance`, `no_route` or `prepayment_required`. The causes were not traced. A failed row also
-  leaves later ones without the balance that the generator assumed.
-- The planner runs on the driver thread. A split took 7 ms on 50,000 nodes, and 55 ms with a fee limit that nothing meets.
-- A payment that needs parts fails while its receiver does not reach the ledger, instead of waiting.
+- A payment gives up when its bounds admit no plan, although they are seconds old. Waiting for them to go stale was not tried. The remaining failures of large payments were not traced.
 - An invoice cannot refuse parts, and has no hints about the receiver's inbound balance.
 - [Its tests](part-tests.md) list further gaps.
 - A sender that loses its disk between two settles does not pay the remaining parts. [The limits](../docs/protocol.md#limits) state it.
-- The model has two parts and no replacement of a part. The campaign has both.
-- When both ends of a channel lose their disks, the campaign's checker excuses a partly paid set. Two of 30,000 seeds needed that. [Their traces](check-review.md) show whole payments.
+- The model has two parts, one set and no replacement of a part. The campaign has replacements.
+- When both ends of a channel lose their disks, the campaign's checker excuses a partly paid set. Two of 30,000 seeds needed that, and were not traced.

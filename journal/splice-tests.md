@@ -42,12 +42,12 @@ Consents that are replayed, delayed or merged; old close agreements; reservation
 | A balance from proofs that precede a withdrawal | Exempt forever after a data loss | Only while the channel is unconfirmed or closing, or the loss is hidden |
 | Automatic refills under faults | 2 in 30,000 schedules | 69 in 15,000 |
 
-## Left open
+## Three later fixes
 
-| id | why it breaks no promise | a fix needs |
+| id | fix | rejected |
 | --- | --- | --- |
-| K353 | Promise 7 assumes that nodes reach the ledger, and lets an outage delay promise 2 | Records that the ledger signs, which the peer can pass on |
-| K354 | Only prices change | The operator's fees outside the node's disk |
-| K355 | The funds stay with the node, less the fee limit | A record of the key on the ledger, which would cost more than the circular payment saves |
+| K353 | A session that needs no rebuild resumes with unequal counts of splices, which a running session has too. The model requires that each end knows its own withdrawals | Records that the ledger signs, which the peer would pass on |
+| K354 | Fees from the ledger that are a level above the last known ones count as raised. That misses an operator's change in the lost period | The operator's fees in the ledger's record, which would be exact |
+| K355 | An unknown key is refused for a day after a data loss, as for a keysend, unless it is dated | A record of the key on the ledger, which costs more than the circular payment saves |
 
 A process that resumes from a memory snapshot can spend a withdrawal or forget a consent. That has the trigger of K25, and [the limits](../docs/protocol.md#limits) list it.
