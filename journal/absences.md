@@ -30,9 +30,26 @@ Only the chosen one was built. The figures of the others are calculated.
 ## Results
 
 `generate global --seed 4005 --rate 700` on one machine, with the delay matrix, three replicas, five relays and 6 cores that other programs also used. A region is isolated for 30 s. Each row is one
-run with a clean audit. The load average was 448 in the first, and 95 to 507 in the others, so the failures of the first overstate the gain. The attempts do not depend on it much.
+run, with a clean audit except as noted. The load average was 448 in the first, and 49 to 507 in the others, so the failures of the first overstate the gain. The attempts do not depend on it much.
 
-RESULTS
+| nodes; region | version | fault | settled in 10 s | p99, ms | attempts for 28,550 payments |
+| --- | --- | --- | ---: | ---: | ---: |
+| 1,000; 0 | Before | Isolated | 96.71% | 7,341 | 43,479 |
+| 1,000; 0 | The list | Isolated | 100% | 583 | 32,318 |
+| 2,000; 1 | | | 100% | 545 | 33,560 |
+| 1,200; 1 | | | 99.99% | 857 | 37,256 |
+| 1,200; 2 | | | 100% | 541 | 40,651 |
+| 1,000; 3 | | At 1 s ticks | 100% | 545 | 31,736 |
+| 1,000; 3 | | Paused for 3 s in every 6 | 100% | 737 | 26,330 |
+| 1,500; 2 | | Isolated with the leader | 99.54%; the late ones take 16 s | 713 | 43,680 |
+| 1,500; 2 | Also the shorter hold | The same | 99.47%; 12 s | 756 | 44,262 |
+| 1,500; 2 | Also the narrower rule for receivers | The same | 99.56%; 12 s | 534 | 48,499 |
+
+Before, payments were stuck on idle channels for 8 s after the fault, and now for 3 s. The run at 1 s ticks was drained for only 40 s, so its audit reports one pending payment. That one
+was to the isolated region, and waited for its last attempt, which comes at the default timeout of 120 s.
+
+At first any payment to a listed receiver made only two attempts. A model tester showed that this failed the payments to a live receiver that had lost the ledger and two of its four peers. The rule
+now applies only for 30 s after one of the sender's payments has failed in that way with all its attempts.
 
 ## The leader's region
 
@@ -57,5 +74,6 @@ After 6 s it refused each attempt of a sender that had the true tick. A simulato
 
 - After a failover the list starts 2 s after the election, or once the nodes have stopped arriving.
 - A node without a relay, or behind one with under four nodes, is listed only after up to 6 s of silence.
-- A returned node stays listed until each sender's next heartbeat.
+- A returned node stays listed until each sender's next heartbeat. Each return empties the senders' route caches, so under steady churn a cached route lasts 4 s instead of 10.
+- While a sender's retries are futile, a live receiver that has lost the ledger and two of its peers can still go unpaid.
 - The simulator has no relays, so only `ledger-core`'s tests and real processes cover their probes.

@@ -100,6 +100,5 @@ The final code's million is in [testing](../docs/testing.md#result). Its five fa
   An exact tick phase in the heartbeat would save one tick of the margin.
 - A payment that its receiver has registered settles for the sender only at the deadline, two ticks after the registration.
 - A sender can avoid a deadline with its own expiry, and can withhold a settle, so admission and upfront fees still count the expiry.
-- An unrevealed hold counts towards the receiver's limit for its peer. While it exceeds that, the peer's payments with `timeout_seconds` fail as `deadline_refused`.
 - A retry needs an unexpired invoice, which an accepted HTLC did not.
 - A hold that waits for its application has no deadline, so a forwarder that dies before it still costs minutes.

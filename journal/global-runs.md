@@ -83,6 +83,42 @@ The 120 s outlasted a heartbeat, which is recent for 25 s at ticks of 25 ms. A p
 | Peers tell a node that the ledger misses it | They can be behind the same relay |
 | **A turn 8 to 16 s after the wait began, with paced attempts** | Chosen. A small network already allows a relay 16 s, if that reports a busy ledger |
 
-The storm consisted of repeats: three sockets for each node, with a new SYN every 400 ms. A turn now opens two or three sockets to each replica. By calculation, a replica of 20,000 nodes then gets about 3,000 a second
-during a long outage, as with the periodic turns. An outage of under 8 s causes none, where it caused the attempts of over 1,000 nodes. The wait counts from the first unanswered request, across sessions, since a relay
-could otherwise add a silence to a report of a busy ledger.
+The wait counts from the first unanswered request, across sessions, since a relay could otherwise add a silence to a report of a busy ledger.
+
+**The first version collapsed on the cluster.** We had calculated the packets of a turn, and not the sessions that it would discard. After a real partition of the leader's region, 15,063 nodes were missing 10 s after the
+election, and the network did not recover. The new leader shared its machine with 630 nodes: in 72 s its threads ran for 63 s and awaited a core for 247 s. A higher priority did not help, because the direct sockets
+then took the cores in the machine's network. Five rules had turned that slowness into repeated work.
+
+| rule | change |
+| --- | --- |
+| A direct session timed out after 4 s | 32 s, as through a relay |
+| A direct node returned to its relay after 4 to 8 s, and passed it again | After 60 to 120 s |
+| Each relay competed as 8 of thousands of direct clients, and claims retried every 100 ms | The direct clients together compete as 32, and claims back off |
+| Turns had several attempts, and recurred every 16 s | One attempt, and the wait doubles when the ledger fails it |
+| The sequencer accepted sessions at once, and answered their requests late. A direct attempt therefore always beat a relayed session | No handshake starts while 128 sessions await their first answers |
+
+The reproduction is in [the relays' measurements](../docs/relays.md#measurements): 16,000 clients, and a new leader with half a core. Each cell is one run on a shared machine. The collapsed version was not run in it.
+
+| changes | all served again, s | new sessions | direct at the end | the same after a further stop of 24 s |
+| --- | ---: | ---: | ---: | --- |
+| The first three | 19.0 | 24,919 | 10,721 | |
+| The first four | 17.6, 17.3 | 25,306, 24,395 | 10,953, 10,194 | 47.3 s; 22,597; 10,523 |
+| All | 19.2 | 16,032 | 3,668 | 38.6 s; 16,001; 5,392 |
+
+With a ninth of a core, which is less than the heartbeats need, the first three changes did not converge in 120 s.
+
+What remains: a faulty relay can delay a node for up to 64 s after an outage of the ledger, where a small network allows 16 s. A signed and dated report of the ledger's load, which relays pass on,
+would spare the first turn too. And 3,000 nodes with claims still all connect directly.
+
+## The tail under attack
+
+The p99 of `global` was 3.5 s under attack and 0.9 s before. **The attack was not the cause.** In the run of `01b7dfcd` it began at 18 s, and the p99 of each second stayed near 1 s until 40 s and then rose steadily.
+Three senders had 98% of the slowest rows, and 86% of the victims' failures were `node_overloaded` at senders. No slots were lacking: two channel ends of 320,000 reached their limit.
+
+| simulation, in which computing takes no time | p99 in the baseline; the attack phase, ms | victims' success; at the first attempt |
+| --- | --- | --- |
+| 2,000 nodes, the whole scenario | 415; 474 | 100%; 98.8% |
+| 20,000 nodes, only the rows of those senders and a fourth, without any jam | 414; 784 | 100%; 99.9% |
+
+What grows with time is the senders' depletion. They pay in one direction, and by the end three of the four had emptied their smaller channels. The p50 of one rose from 110 to 654 ms, as its only channel with a balance took
+all its payments. No channel had over 225 HTLCs. That stays within the target. The rest of the tail was the senders' CPU time, and we infer that depletion made their searches dearer. Nothing was changed for it here.
