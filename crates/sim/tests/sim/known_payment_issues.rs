@@ -73,7 +73,6 @@ fn expiry_limit_of_an_empty_disk_admits_default_payments_after_an_outage() {
 
 /// D withholds each settle, and C never registers. The fee of one forward does not pay for B's transaction, and no two overlap.
 #[test]
-#[should_panic(expected = "K363:")]
 fn customer_passes_a_channel_whose_withheld_settles_have_lapsed_one_at_a_time() {
     let mut scenario = build_scenario(&[[A, B], [B, C], [D, B]]);
     scenario.topology.channels[1].first_balance_msat = Some(Msat(20 * AMOUNT.0));
@@ -95,5 +94,5 @@ fn customer_passes_a_channel_whose_withheld_settles_have_lapsed_one_at_a_time() 
     world.run_for(600_000);
     let payment_hash = send_payment(&mut world, &[A, B, C], Settle, 0);
     let Msat(fee_msat) = get_totals(&world, D).upfront_fee_paid_msat;
-    assert_eq!(get_status(&world, A, payment_hash), PaymentStatus::Settled, "K363: the jam has cost {fee_msat} msat");
+    assert_eq!(get_status(&world, A, payment_hash), PaymentStatus::Settled, "the jam has cost {fee_msat} msat");
 }

@@ -111,8 +111,8 @@ impl Switch {
         if link.needs_proof_before_add(offer.amount.saturating_add(offer.upfront_fee)) {
             self.sign_updates(scid);
         }
-        let (claim_cost, Self { context, state, .. }) = (self.ledger.compute_claim_cost(), self);
-        let input = AdmissionInput { context, links: &state.links, circuits: &state.circuits, claim_cost };
+        let (claim_costs, Self { context, state, .. }) = (self.ledger.compute_claim_costs(), self);
+        let input = AdmissionInput { context, links: &state.links, circuits: &state.circuits, claim_costs };
         state.admission_control.admit_offer(input, incoming_key, offer)
     }
 

@@ -81,9 +81,9 @@ impl LedgerSession {
         self.terms.map_or(Msat::ZERO, |terms| terms.transaction_fee_msat)
     }
 
-    /// Returns the fees with which any two overdue forwards pay for their registration.
-    pub fn compute_claim_cost(&self) -> Msat {
-        self.registration_fee().saturating_add(Msat(self.transaction_fee().0.div_ceil(2)))
+    /// Returns the fees with which any two overdue forwards pay for their registration, and with which one does alone.
+    pub fn compute_claim_costs(&self) -> [Msat; 2] {
+        [2, 1].map(|count| self.registration_fee().saturating_add(Msat(self.transaction_fee().0.div_ceil(count))))
     }
 
     pub fn registration_fee(&self) -> Msat {

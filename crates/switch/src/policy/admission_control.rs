@@ -56,8 +56,8 @@ pub(crate) struct AdmissionInput<'a> {
     pub context: &'a Context,
     pub links: &'a LinkTable,
     pub circuits: &'a CircuitMap,
-    /// See `LedgerSession::compute_claim_cost`.
-    pub claim_cost: Msat,
+    /// See `LedgerSession::compute_claim_costs`.
+    pub claim_costs: [Msat; 2],
 }
 
 pub(crate) struct AdmissionControl {

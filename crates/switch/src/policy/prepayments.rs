@@ -48,14 +48,16 @@ pub(super) fn require_prepayment(
     grant: &mut Grant,
 ) -> Result<(), ForwardError> {
     let (context, info) = (input.context, link.info());
-    // A channel can require no more than it accepts of its highest quote.
-    let limit_claim_cost = || input.claim_cost.0.min(info.policy.compute_prepayment(MAX_SLOT_AMOUNT).0 / 4 * 3);
-    if info.policy.base_fee_msat < input.claim_cost {
-        grant.set_claim_cost(limit_claim_cost());
-    }
     let [pending, unclaimable] = [counters.outgoing, counters.unclaimable]
         .map(|usage| Usage { htlc_count: usage.htlc_count, amount_msat: usage.amount.0 });
     let withheld_load = WithheldLoad::detect_load(request, pending, unclaimable);
+    // A sender that already withholds settles can space them, so that no two share a transaction.
+    let claim_cost = input.claim_costs[usize::from(withheld_load.is_some())];
+    // A channel can require no more than it accepts of its highest quote.
+    let limit_claim_cost = || claim_cost.0.min(info.policy.compute_prepayment(MAX_SLOT_AMOUNT).0 / 4 * 3);
+    if info.policy.base_fee_msat < claim_cost {
+        grant.set_claim_cost(limit_claim_cost());
+    }
     if grant.bucket == Bucket::General && withheld_load.is_none() {
         return Ok(());
     }

@@ -25,7 +25,7 @@ impl Switch {
             context,
             links: &state.links,
             circuits: &state.circuits,
-            claim_cost: ledger.compute_claim_cost(),
+            claim_costs: ledger.compute_claim_costs(),
         }
     }
 
