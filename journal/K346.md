@@ -97,5 +97,7 @@ In a trace, victims failed for the first 3 to 4 s and then hardly at all, so a l
 
 N and W at first weighed every amount under half of the typical one. That cost `peacetime-infrequent` 0.9 points and `30-slots-10x` 3.7. With full weight from 1/32 of it, the losses are 0.1 and 1.5.
 
+[Later prices](funded-jams.md) raised it to 97 in the simulator, and to 96 on real processes and an idle machine, where this fix alone kept 93.
+
 **Test.** `receiver_that_fulfills_slowly_holds_no_more_than_twice_as_much_as_one_that_fails`. It used to compare the counts after 20 s, 29 against 2, and to require that the failing receiver
 still held some. That one now ends with none too, so the test compares the peaks after 5 s, and requires that both held some before.

@@ -9,3 +9,5 @@
 | Holds under 250 ms | Not run | No grace period is that short. It needs 1,000 prepaid jams a second |
 
 A shorter grace period for parts was rejected on paper. Anybody with a shop's invoices could then drain its reputation with incomplete sets, for less.
+
+The first variant is now the case `infrequent-usual-jams-1x`. [The new prices](funded-jams.md) leave it 44 on the five later seeds. The others were not run again.

@@ -84,6 +84,5 @@ Attackers' nodes in a scenario run without `headroom`, and so keep paying.
 - [K352](K352.md): a prepayment is lost when a later hop quotes or refuses. That is the whole excess of honest fees. Waiving it at high prices would let an endorsed liquidity jam go on for 1%.
 - The cheapest jam is the first: 403 long HTLCs in the risen general bucket, and about 45 short ones. Denying long HTLCs that rise would make honest bursts on given routes prepay.
 - An endorsed attacker behind honest neighbours can overdraw their pairs with one wave. Their customers then meet quotes until 3% of their fees have repaid that. Not measured.
-- Withheld settles hold no slot, so they get no quote. They still shut out newcomers, and some infrequent customers, for 1%. Counting overdue settles as load would price them, if honest batching can be told apart.
-- At 1 s ticks a funded sink takes victims to about half in some runs. The one that we repeated does so without prepayments too. Undiagnosed.
+- [Withheld settles](withheld-settles.md) and [funded jams](funded-jams.md), sinks included, have their own files. The latter corrects the cheapest jam.
 - A sender forgets its quotes at a restart. A payment on a given route then ends at a pending quote.

@@ -19,7 +19,7 @@ A model tester that wrote none of these rules read them, and attacked them in th
 - **K352.** The route search ignores vouchers. On real processes, 66 of 167 payments with a fee limit of at most 1,150 msat, for a fee of 1,111, lost a prepayment in a restart and could not retry.
 - **K352.** A forwarder that loses its disk refuses the retry's deduction, and the payment fails. Dropping the voucher then would pay a cheater twice.
 - **K363.** Two overdue forwards pay for their registration, but one does not. 25 withheld settles, 4 s apart and with short deadlines, locked a whole balance of 20,000 sat for 250 msat, at default fees.
-  416 locked 333,000 sat for 7,410 msat. The forwarder could register at a loss of at most 90 msat once several have lapsed; that was not tried.
+  416 locked 333,000 sat for 7,410 msat. The forwarder could register at a loss of at most 90 msat once several have lapsed; that was not tried. [A later change](withheld-settles.md) quotes the whole transaction instead.
 
 ## Tried without a finding
 
