@@ -69,3 +69,45 @@ Such payments should wait instead. No idle machine with IFMA was available.
 
 Without IFMA the goal is out of reach on 8 cores. A payment's ten ladders and five public keys take 260 µs there, which at 15,000 a second is 3.9 cores. That leaves 55 µs for everything
 else in each hop, including the sender, the receiver and the load generator.
+
+## The third round: no collapse
+
+**Problem.** At 20,000 nodes [the busiest sender fell minutes behind](full-size-features.md#the-busiest-sender-fell-minutes-behind). The same happened on one machine: offered 15,000 payments
+a second, `c275bbb5` settled about 1,200, and its forwards took seconds. Each cause made the driver do more for a payment once it was behind.
+
+| cause | change |
+| --- | --- |
+| Retries, exact searches and splits ran on the driver. So did any search whose proposal had become half a hop dearer, which the load of a long queue always caused | Every search is deferred. An outdated answer is searched again in a job |
+| With 512 attempts in jobs, or with a plan older than 250 ms, the driver built the onion | The API calls wait instead. An old plan goes to a job again, and may then be twice as old |
+| Jobs started at 2,000 new payments a second, whatever those cost | The switch counts attempts and searches, by the size of the graph |
+| Each new session and each heartbeat woke every delayed payment | At most 4,000 are woken in a second |
+| A payment whose channel was full built an onion, was refused, and polled. That was about three onions for each settled payment | It waits for a slot, in order, before its onion |
+| Forwarders refuse one sender the last slots of a channel, so a fifth of the payments needed a second attempt | A burst takes four fifths of the slots. Under 2% then need one |
+| glibc took 19% of the driver | [A depot of blocks](serial-path.md#the-second-round) |
+
+| option for the searches | verdict |
+| --- | --- |
+| Move the whole planning to a job | Not built. It reads and changes the payment, the links and the windows, and three features are still changing it |
+| A function that predicts the searches of a plan | The earlier design, for the first search only. It would have to repeat every branch of the planner |
+| **The router records the search that it would run, and the switch plans again with the answer** | Kept. The planner has three early returns and is otherwise the same with and without jobs. A split takes a second round trip |
+| One queue for all searches | Not built. A few splits of milliseconds would delay every payment |
+| Refuse requests while the jobs are behind | Not built. A payer that submits a large batch at once would lose most of it |
+
+The planner replays at most eight answers for an attempt, and then searches itself. Without that, a difference between the copy and the router could repeat forever.
+
+**What failed.** A split must know of the failure that caused it, so at first each split took a new copy of the router. In the simulator, on 20,000 nodes, we gave the busiest sender 6,000 payments a second for 4 s, and made
+a fifth of them 100 times larger, which soon emptied its channels. Planning took 11.0 s of the driver without jobs. With jobs it took 0.6 s, and the copies another 6.8 s, mostly for an allocation
+in each entry of the learned liquidity. A copy now allocates only its tables, and a split needs a new one only after a failure. The driver then took 0.9 s in all, and the workers 10. With the usual amounts, planning took 47 µs for each payment without jobs, and 31 with them.
+
+**Result.** `busy-sender` at 15,000 a second for 4 s, in `quick` builds on 8 cores of an idle Zen 3, three runs each. The first two rows alternated, and the third is from another machine of that kind.
+
+| commit | goodput, two routes | p99 of its forwards, ms | goodput, eight routes | p99 of its forwards, ms |
+| --- | --- | --- | --- | --- |
+| `c275bbb5` | 1,058, 1,436, 1,170 | 3,158 to 10,737, and some failed | 3,605, 2,744, 3,259 | 3,794 to 10,801, and some failed |
+| With the deferred searches, the new search, the slot queues and the depot | 7,971, 8,308, 8,632 | 61 to 70 | 8,783, 10,402, 14,430 | 128 to 206 |
+| `6c95fbe7`: four fifths of the slots, and a thread reports its onions in jobs of 32 | 9,764, 10,117, 10,970 | 69 to 83 | 10,749, 12,006, 12,738 | 139 to 169 |
+
+The changes of a row were not timed one by one. Jobs of 32 let the five hops work on different attempts at once, where a large job made them work in turn.
+
+**What stands in the way.** With eight routes the 8 cores are 90% busy, and the sender's driver runs for about half of the time. With two, 774 slots allow an HTLC 52 ms at 15,000 a second. The forwards share those cores and the
+host daemon's batches. A machine with IFMA needed 60 to 90 µs for a hop where the Zen 3 needs 100 to 135, but was never idle.

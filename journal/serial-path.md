@@ -55,3 +55,16 @@ The driver is saturated at 9.2 µs for each forward. Its profile at 107,180 a se
 - That the prefetches would remove the cost of the copies and of the first access to a record. The copies stayed at 1.2 µs, from 1.3, and look-ups fell only a little. Their own gain is not shown.
 - That grouped deadlines would be nearly free. They went from 0.67 to 0.53 µs.
 - That the number of look-ups mattered. Repeated ones hit the cache. The time is in the first access to each record in each of its three cycles.
+
+## The second round
+
+| change | share of the driver before; after | kept |
+| --- | --- | --- |
+| While a node has workers, full stacks of freed blocks go to a depot that all its threads share. A batch frees thousands of equal blocks, which another thread allocates | The hub's allocator: 9%; about 4%. A busy sender's was 19% | yes |
+| Eight consecutive tasks with the same time share an entry of the B-tree | 3%; under 0.5% | yes |
+| Replay tags and incoming fingerprints on the workers | About 2%, and the hub's six cores are nearly full too | not built |
+| A polynomial MAC for the onion, in place of twelve sequential BLAKE3 blocks | None. About 3% of the hub's CPU time | not built: it changes the wire for little |
+
+Both were timed together, in alternating runs of `quick` builds on an idle Zen 3: 89,747, 120,177 and 113,661 forwards a second before, and 106,869, 92,689 and 127,401 after.
+**That shows no gain.** The machine's own speed varied by a third between runs.
+Against LDK, `6c95fbe7` then forwarded 21, 26 and 29 times as much in three alternating runs, and 119,570 to 128,229 a second on twelve cores. The driver's profile is still flat, and 250,000 still needs shards.
