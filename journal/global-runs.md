@@ -107,6 +107,9 @@ The reproduction is in [the relays' measurements](../docs/relays.md#measurements
 
 With a ninth of a core, which is less than the heartbeats need, the first three changes did not converge in 120 s.
 
+Whether the pause slows a leader that has enough cores is open. With 49,000 clients on a machine with a load average of about 90, a failover took 25.2 and 10.8 s with it. Without it, one took 9.1 s and left 18,091
+direct sessions, and another run did not end within 70 s. The figures of 100,000 clients and of 20,000 nodes on one machine precede all five changes.
+
 What remains: a faulty relay can delay a node for up to 64 s after an outage of the ledger, where a small network allows 16 s. A signed and dated report of the ledger's load, which relays pass on,
 would spare the first turn too. And 3,000 nodes with claims still all connect directly.
 
