@@ -85,3 +85,22 @@ One pipeline over A-B-C at 1 s ticks, with `testing.link_kbit_per_second` on the
 
 The start budget refills with time, so hundreds of adds were queued before the first fulfill gave the link a limit. The third column also let payments wait 60 s for an unusable first hop.
 That kept a sustained overload pending for 31 s in the simulator, and was not needed.
+
+## The kept rules together
+
+[Performance](../docs/performance.md) has the overload experiment at `7b9f8a76`. The violation of one run with 300 nodes was not kept. Those of the variants coincided with failures after the expiry.
+Two of three repeated bursts settled whole again, and that at 64 kbit/s settled 196.
+
+These four missions ran at once:
+
+| nodes | settled under attack | victims' first attempts | p99, ms | registrations | late failures |
+| ---: | ---: | ---: | ---: | ---: | ---: |
+| 850 | 99.9% | 79% | 2,180 | 0 | 0 |
+| 890 | 99.3% | 77% | 2,808 | 7 | 0 |
+| 1,275 | 85.1% | 58% | 6,857 | 621 | 0 |
+| 1,700 | 72.6% | 46% | 13,774 | 3,474 | 13 |
+
+Without the new threshold, 1,275 nodes settled 64.7% with 7,038 registrations and late failures.
+
+**The first two rows do not confirm the gain of the plain multiple of six.** The overloaded neighbours may explain that, or the floor of 30 ms, the slower mean or the bound on stalls.
+The next step is to compare those two rules alone, and also with one slow machine. After that, the start of an overload needs a limit on a small sender's payments in flight that does not delay holds.
