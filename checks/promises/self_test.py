@@ -144,7 +144,12 @@ def generate_event_mutations(record: Record) -> Iterator[Mutation]:
 def generate_forward_mutations(record: Record) -> Iterator[Mutation]:
     checkpoint = record.checkpoints["restores"]
     report = checkpoint.fee_reports["hub1"]
-    forward = next(forward for forward in checkpoint.histories["hub2"] if forward["status"] == "settled")
+    # hub2 has lost data, so a failed forward is valid for a payment that has had a failed attempt.
+    intents = (intent for intent in checkpoint.intents if checkpoint.count_attempts(intent) == 1)
+    hops = (hop for intent in intents for hop in record.hops[intent["key"]] if hop.payee == "hub2")
+    forward = next(
+        forward for hop in hops for forward in checkpoint.get_forwards(hop) if forward["status"] == "settled"
+    )
     export = record.entries["export"][0]
     yield build_increment("forward_history", "fee total", report["total"], "upfront_fee_msat")
     yield build_increment("forward_history", "outgoing total", report["channels"][0]["outgoing"], "settled_msat")
