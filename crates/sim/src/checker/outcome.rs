@@ -208,7 +208,7 @@ impl Checker {
                 usize::from(record.is_paid)
             };
             ensure!(
-                paid_count <= received_count,
+                paid_count <= received_count || self.is_replaced_by_stored_copy((direction, record)),
                 "no loss",
                 "node {node} paid {paid_count} successors of {htlc:?} on channel {scid}, whose is_paid is {}",
                 record.is_paid
@@ -222,6 +222,20 @@ impl Checker {
             );
         }
         Ok(())
+    }
+
+    /// Returns whether the payee never stored the unpaid add `record`, but stored and was paid for its onion on another channel.
+    /// `check_circuits` compares the successors of that onion with the stored copy.
+    fn is_replaced_by_stored_copy(&self, (direction, record): (&Direction, &HtlcRecord)) -> bool {
+        !record.is_paid
+            && record.add_sequence > direction.received_sequence
+            && self.find_htlcs(Some(record.onion_id)).any(|hop @ (other, copy)| {
+                (other.payer, other.payee, copy.next_onion_id)
+                    == (direction.payer, direction.payee, record.next_onion_id)
+                    && copy.add_sequence <= other.received_sequence
+                    && copy.is_paid
+                    && self.is_hop_reliable(hop)
+            })
     }
 
     /// Compares the attempts, fees and amounts that intact senders report with the HTLCs of their first hops.
