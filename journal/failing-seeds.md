@@ -52,7 +52,7 @@ When both ends have lost data, the payer cannot tell whether the add is from an 
 | **Keep it if the peer's `Reestablish` has `is_stale`, or lacks a signature of that peer which the payer holds** | The payer can lose only with a forked copy and a second loss |
 
 A false `is_stale` gains a cheater nothing new, because the payer's `Reestablish` has already shown it the signed proof with the add. Nor does a true one tell it more than the evidence beside it.
-A payee whose rollback nothing has revealed can still lose such an add, which takes the triggers of both K25 and K32.
+A payee whose rollback nothing has revealed can still lose such an add, which takes the triggers of both K25 and K32. [A later rule](#a-dropped-add-that-the-peer-restores) narrows that.
 
 ### A witness that vouched too early
 
@@ -81,12 +81,45 @@ Each range has 100,000 seeds. The code changed between them, and the last two ra
 | D | K25 | Both ends resume from memory. The receiver rebuilds the channel before it reaches the ledger, from a payer that has lost the list of its settles. The paid invoice stays `accepted` |
 | E | K340 | The detachment was only in the forwarder's final proof of a force-close |
 | F | K23 | After an empty disk a forwarder detaches an HTLC and cannot fund its late settle. It then restores a backup from before, whose undelivered settle the peer's proof supersedes. The model of payments has this exception |
-| G | none | The checker keeps a dropped add while its payer signs nothing more, and requires it to be paid for the forward of its onion. That onion was delivered and paid on a parallel channel. `check_circuits` should leave an add that its payee never stored to the stored copy |
+| G | none | The checker keeps a dropped add while its payer signs nothing more, and requires it to be paid for the forward of its onion. That onion was delivered and paid on a parallel channel. `check_circuits` now leaves an unpaid add that its payee never stored to a stored and paid copy between the same nodes, which it checks as before. `dropped_add_need_not_pay_for_the_forward_of_its_delivered_copy` |
+
+### A dropped add that the peer restores
 
 Kind A has the trigger and the harm of K32, but 0.4.0 would have survived those schedules, because it retransmitted the add. It is the price of the rule that drops it, which prevents a loss of funds with one lost disk. These designs
-would remove it, and neither was built:
+would remove it entirely, and neither was built:
 
 | design | obstacle |
 | --- | --- |
 | Retransmit the add, unlinked from its source, and pay it only on the payee's fulfill | A payee that has merely restarted holds a part until its deadline, and claims it if it is owed |
 | A stale payee adopts a conflicting proof if the payer shows a later signature of that payee | A cheating payer could then lower what the backup proves, where the payee now force-closes |
+
+The traces of all five seeds have one more fact in common: no other process of the payer had run between its backup and its restore, so nothing can have replaced the add.
+A fork of the disk needs such a process, which the ledger shows as a missed grant. And a payee can have had the add only if it may lack writes, which it knows.
+
+| the payer keeps the add, besides for a stale peer | result in the directed tests |
+| --- | --- |
+| Never, as before | The force-close. A payee with a hidden rollback loses 1,000,000 msat, which had only been read |
+| If it has missed no grant | Both are gone, and 100,000 seeds from 9,500,000,000 had only a K29 (9500039319). But the guess that every fork has a grant was wrong: a process that resumes from memory keeps its own, and then lost 999,930 msat |
+| If the peer may lack writes | Rejected above. The model's mutant `MissedGrantDropsAdd` forwards an add twice |
+| **If it has missed no grant, and the peer may lack writes** | All three are gone |
+
+The `Reestablish` has a second flag, `may_lack_writes`, and the missed grant is stored until no channel is stale. A false flag gains a cheater less than a false `is_stale`.
+The three seeds that still reproduced before this change pass, as does 9408052923.
+Of 100,000 seeds from 9,501,000,000, three fail, and each also does at `915854a9`, before this change. They were only read in part.
+
+| seed | schedule |
+| --- | --- |
+| 9501034586 | A swap pays one leg after a second process has started, probably K29 |
+| 9501087042 | A node that resumes from three memory snapshots, two of them in a ledger outage, pays its own invoice twice around a circle, probably K25 |
+| 9501098350 | A stale payee force-closes, its payer misses the dispute window, and watchtowers respond. The response for the payer has a release that is newer than the stale proof, so by the ledger's rules its pending HTLC does not count, and the payer releases the source. The checker takes that HTLC for payable, and probably should not. The stale payee had forwarded it, and could lose the amount |
+
+Each remaining case needs one more fault than before, and has an expected-failure test. None existed in 0.4.0, which had neither parts nor forwards on parallel channels.
+
+| remaining case | test |
+| --- | --- |
+| The force-close, if the payer also restarts before its restore | `channel_stays_open_after_its_payee_restores_a_dropped_add` |
+| The rolled-back payee's loss, with the same restart | `add_that_a_rolled_back_peer_has_forwarded_is_not_dropped_after_a_missed_grant` |
+| The resumed payer's loss, if its peer also reboots. The earlier rule had prevented this one | `successor_that_a_memory_snapshot_lacks_is_not_paid_twice_to_a_rebooted_peer` |
+
+A durable count of a channel's sessions might separate the cases better, since a process that replaces an add first has a session in which it does not send it. It costs a write
+for each channel and connection, and was not built.

@@ -18,8 +18,12 @@ enum ParallelRule {
     AddAwaitsEveryChannel,
     /// A channel that cannot take the add is exempt only if the witness shows that the disk has every write.
     FullChannelNeedsWitness,
-    /// A stale node drops a successor that the next peer has not received.
+    /// A restored node drops a successor that the next peer has not received.
     UndeliveredAddIsDropped,
+    /// It retransmits that to a peer that has rebooted, because a copy of the peer's disk can have it.
+    RebootedPeerGetsAdd,
+    /// It drops it nevertheless if it has missed a grant.
+    MissedGrantDropsAdd,
 }
 
 #[derive(Clone, Debug)]
@@ -42,8 +46,9 @@ struct Disk {
     add: Add,
     has_successor: [bool; CHANNEL_COUNT],
     is_unwitnessed: [bool; CHANNEL_COUNT],
-    /// The ledger shows that another process has run without this disk's last write.
-    is_stale: bool,
+    is_restored: bool,
+    /// The ledger shows that a process which this disk does not know has run.
+    has_missed_grant: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -51,11 +56,16 @@ struct State {
     disk: Disk,
     backup: Disk,
     start_count: u8,
+    backup_start_count: u8,
     is_unverified: [bool; CHANNEL_COUNT],
     is_full: [bool; CHANNEL_COUNT],
     /// What the next peer has received on each channel.
     is_delivered: [bool; CHANNEL_COUNT],
     is_refused_beside_successor: bool,
+    has_peer_rebooted: bool,
+    has_resumed: bool,
+    /// The second process has dropped a successor that the rebooted peer can have, and no other process can have replaced.
+    is_dropped_without_fork: bool,
 }
 
 /// The `usize` is the index of a channel.
@@ -69,6 +79,10 @@ enum Action {
     Restart {
         is_rolled_back: bool,
     },
+    LoseDisk,
+    /// The first process returns to its initial memory, and keeps its grant.
+    ResumeFromMemory,
+    RebootPeer,
     ToggleFull(usize),
     Deliver(usize),
     Verify(usize),
@@ -115,6 +129,11 @@ impl Model for ParallelChannelModel {
         for is_rolled_back in [false, true] {
             push_if(state.start_count < MAX_START_COUNT, Action::Restart { is_rolled_back });
         }
+        push_if(state.start_count < MAX_START_COUNT, Action::LoseDisk);
+        // Both together are one of the protocol's limits.
+        let has_neither_fault = !state.has_resumed && !state.has_peer_rebooted;
+        push_if(has_neither_fault && state.start_count == 0, Action::ResumeFromMemory);
+        push_if(has_neither_fault, Action::RebootPeer);
         for index in 0..CHANNEL_COUNT {
             push_if(true, Action::ToggleFull(index));
             push_if(state.disk.has_successor[index] && !state.is_unverified[index], Action::Deliver(index));
@@ -125,33 +144,50 @@ impl Model for ParallelChannelModel {
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
         let mut next = *state;
         match action {
-            Action::ReceiveAdd if state.start_count == 0 => next.decide_add(),
+            Action::ReceiveAdd if state.start_count == 0 && !state.has_resumed => next.decide_add(),
             Action::ReceiveAdd if state.disk.has_successor.contains(&true) => next.disk.add = Add::Orphan,
             Action::ReceiveAdd => next.disk.add = Add::Deferred,
             Action::DecideDeferredAdd => next.decide_add(),
-            // The model of payments covers a durable add that is undelivered.
-            Action::TakeBackup if state.disk.has_successor == state.is_delivered => next.backup = state.disk,
-            Action::TakeBackup => {}
+            Action::TakeBackup => (next.backup, next.backup_start_count) = (state.disk, state.start_count),
             Action::CopyUnsyncedWrite => {
-                next.backup = Disk { is_stale: true, ..state.disk };
+                next.backup = state.disk;
                 next.disk = Disk { is_unwitnessed: [true; CHANNEL_COUNT], ..Disk::default() };
                 (next.start_count, next.is_unverified) = (1, [true; CHANNEL_COUNT]);
             }
             Action::Restart { is_rolled_back } => {
                 (next.start_count, next.is_unverified) = (state.start_count + 1, [true; CHANNEL_COUNT]);
                 if is_rolled_back {
-                    next.disk = Disk { is_unwitnessed: [true; CHANNEL_COUNT], ..state.backup };
+                    let has_missed_grant =
+                        state.backup.has_missed_grant || state.backup_start_count < state.start_count;
+                    let is_unwitnessed = [true; CHANNEL_COUNT];
+                    next.disk = Disk { is_unwitnessed, is_restored: true, has_missed_grant, ..state.backup };
                 }
             }
+            Action::LoseDisk => {
+                (next.start_count, next.is_unverified) = (state.start_count + 1, [true; CHANNEL_COUNT]);
+                next.disk = Disk { is_unwitnessed: [true; CHANNEL_COUNT], ..Disk::default() };
+            }
+            Action::ResumeFromMemory => {
+                (next.has_resumed, next.is_unverified) = (true, [true; CHANNEL_COUNT]);
+                next.disk = Disk { is_unwitnessed: [true; CHANNEL_COUNT], ..Disk::default() };
+            }
+            Action::RebootPeer => next.has_peer_rebooted = true,
             Action::ToggleFull(index) => next.is_full[index] ^= true,
             Action::Deliver(index) => next.is_delivered[index] = true,
             Action::Verify(index) => {
                 (next.is_unverified[index], next.disk.is_unwitnessed[index]) = (false, false);
-                let drops_add = state.disk.is_stale && self.removed_rule != Some(ParallelRule::UndeliveredAddIsDropped);
+                let drops_add = match self.removed_rule {
+                    Some(ParallelRule::UndeliveredAddIsDropped) => false,
+                    Some(ParallelRule::RebootedPeerGetsAdd) => true,
+                    Some(ParallelRule::MissedGrantDropsAdd) => !state.has_peer_rebooted,
+                    _ => !state.has_peer_rebooted || state.disk.has_missed_grant,
+                } && state.disk.is_restored;
                 if state.is_delivered[index] != state.disk.has_successor[index]
                     && (state.is_delivered[index] || drops_add)
                 {
                     (next.disk.add, next.disk.has_successor[index]) = (Add::Orphan, state.is_delivered[index]);
+                    next.is_dropped_without_fork |=
+                        !state.is_delivered[index] && state.start_count == 1 && state.has_peer_rebooted;
                 }
             }
         }
@@ -162,6 +198,9 @@ impl Model for ParallelChannelModel {
         vec![
             Property::<Self>::always("an add is forwarded once", |_, state| state.is_delivered.contains(&false)),
             Property::<Self>::always("a forwarded add is not refused", |_, state| !state.is_refused_beside_successor),
+            Property::<Self>::always("one restore drops no add that the peer can have", |_, state| {
+                !state.is_dropped_without_fork
+            }),
             Property::<Self>::sometimes("a retransmitted add takes the parallel channel", |_, state| {
                 state.is_delivered[1] && state.is_unverified[0] && !state.is_unverified[1]
             }),
@@ -195,6 +234,8 @@ pub(crate) fn list_mutants() -> Vec<Box<dyn Check>> {
         ParallelRule::AddAwaitsEveryChannel,
         ParallelRule::FullChannelNeedsWitness,
         ParallelRule::UndeliveredAddIsDropped,
+        ParallelRule::RebootedPeerGetsAdd,
+        ParallelRule::MissedGrantDropsAdd,
     ];
     rules.map(|rule| Box::new(ParallelChannelModel { removed_rule: Some(rule) }) as Box<dyn Check>).into()
 }

@@ -188,6 +188,8 @@ pub struct Reestablish {
     pub splices: SpliceStatus,
     /// The sender has lost data and has not rebuilt the channel, so it may have received updates beyond `evidence`.
     pub is_stale: bool,
+    /// Since the sender last verified the channel, a reboot or a snapshot can have dropped such updates without evidence.
+    pub may_lack_writes: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

@@ -124,6 +124,7 @@ fn wire_messages_round_trip_and_survive_mutation() {
             splices: Default::default(),
             has_agreed_to_close: false,
             is_stale: false,
+            may_lack_writes: false,
             scid,
             evidence,
             acknowledged_sequence: 0,

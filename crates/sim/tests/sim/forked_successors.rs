@@ -6,8 +6,8 @@ use sablewire_api::{
     InvoiceRequest, InvoiceStatus, PaymentStatus, PeerLimits,
 };
 use sablewire_proto::{Msat, Scid, invoice::Invoice, wire::PeerMessage};
-use sablewire_scenario::FaultAction::Kill;
-use sablewire_sim::{Payload, Situation, World};
+use sablewire_scenario::FaultAction::{Kill, PowerLoss};
+use sablewire_sim::{LEDGER, Payload, Situation, World};
 
 use crate::support::*;
 
@@ -169,4 +169,148 @@ fn restored_successor_is_not_paid_after_a_close_of_the_other_channel_or_a_restar
         }
         assert_forwarder_gains(world, &invoice);
     }
+}
+
+/// A's backup has an undelivered add, and no other process of A has run. B then restores a copy whose unsynced write has it.
+#[test]
+fn channel_stays_open_after_its_payee_restores_an_add_that_it_had_lost() {
+    let restores = [Restore::Backup, Restore::HiddenRollback];
+    for ((payer_restore, payee_restore), has_later_payment) in
+        combine_cases(combine_cases(restores, restores), [false, true])
+    {
+        let mut world = start_network(&[[A, B], [A, B]], |_| {});
+        let invoice = create_invoice(&mut world, B, build_request(Settle, 30_000));
+        world.run_for(1000);
+        world.back_up_unsynced_write(B);
+        pay_invoice(&mut world, &[A, B], &invoice, Some(EXPIRY));
+        wait_until(&mut world, |world| world.find_switch(B).is_none());
+        world.back_up_disk(A);
+        restore_disk(&mut world, A, payer_restore, 0);
+        world.run_for(3000);
+        if has_later_payment {
+            send_held_payment(&mut world, &[A, B], 30_000);
+        }
+        world.run_for(1000);
+        restore_disk(&mut world, B, payee_restore, 0);
+        world.run_for(3000);
+        assert!(is_open(&world, AB) && is_open(&world, BC), "{payer_restore:?}, {payee_restore:?}");
+        assert_promises(&mut world);
+    }
+}
+
+/// C reboots. B's first process after the restore has the grant, and is killed before it reaches C.
+#[test]
+fn missed_grant_is_remembered_across_a_restart() {
+    let (mut world, invoice) = fork_successor();
+    // C's acceptance becomes durable.
+    world.run_for(700);
+    world.partition_hosts(B, C, 1500);
+    world.inject_fault(C, PowerLoss, 0);
+    restore_fork(&mut world, Restore::Backup, PARALLEL);
+    world.run_for(1000);
+    assert!(world.find_switch(B).unwrap().get_grant().is_some());
+    world.inject_fault(B, Kill, 0);
+    assert_forwarder_gains(world, &invoice);
+}
+
+/// The checker has two records of one onion, of which C has stored, forwarded and been paid only one.
+#[test]
+fn dropped_add_need_not_pay_for_the_forward_of_its_delivered_copy() {
+    let mut scenario = build_scenario(&[[A, B], [B, C], [B, C], [C, D]]);
+    scenario.topology.channels[1].policies[0].max_htlc_count = 1;
+    let mut world = start_scenario(&scenario, |_| {});
+    let blocking_invoice = send_held_payment(&mut world, &[A, B, C], 30_000);
+    let invoice = create_invoice(&mut world, D, build_request(Settle, 3000));
+    world.run_for(1000);
+    world.back_up_unsynced_write(B);
+    pay_invoice(&mut world, &[A, B, C, D], &invoice, Some(EXPIRY));
+    wait_until(&mut world, |world| world.find_switch(B).is_none());
+    cancel_invoice(&mut world, C, blocking_invoice.payment_hash);
+    wait_until(&mut world, |world| get_invoice_status(world, D, &invoice) == InvoiceStatus::Settled);
+    restore_fork(&mut world, Restore::Backup, PARALLEL);
+    assert_forwarder_gains(world, &invoice);
+}
+
+/// B has forwarded A's unacknowledged add, and returns to a disk snapshot that neither the ledger nor A can detect.
+fn roll_back_forwarding_payee(has_payer_restarted: bool) -> (World, Invoice) {
+    let mut world = start_network(&[[A, B], [B, C], [A, B]], |_| {});
+    world.run_for(3000);
+    world.back_up_disk(B);
+    world.partition_hosts(B, LEDGER, 1000);
+    drop_messages(&mut world, B, A);
+    let invoice = send_held_payment(&mut world, &[A, B, C], 10_000);
+    assert_eq!(get_channel(&world, A, AB).unacknowledged_updates().len(), 1);
+    world.back_up_disk(A);
+    world.set_interceptor(|_, _| true);
+    world.partition_hosts(A, B, 3000);
+    world.partition_hosts(B, C, 6000);
+    restore_disk(&mut world, B, Restore::HiddenRollback, 0);
+    if has_payer_restarted {
+        world.inject_fault(A, Kill, 0);
+        world.run_for(1000);
+    }
+    restore_disk(&mut world, A, Restore::Backup, 0);
+    wait_until(&mut world, |world| get_invoice_status(world, C, &invoice) == InvoiceStatus::Settled);
+    (world, invoice)
+}
+
+#[test]
+fn add_that_a_rolled_back_peer_has_forwarded_is_not_dropped() {
+    let (world, invoice) = roll_back_forwarding_payee(false);
+    assert_forwarder_gains(world, &invoice);
+}
+
+#[test]
+#[should_panic(expected = "K25:")]
+fn add_that_a_rolled_back_peer_has_forwarded_is_not_dropped_after_a_missed_grant() {
+    let (mut world, _) = roll_back_forwarding_payee(true);
+    world.run_for(10_000);
+    _ = world.drain_and_verify(600_000);
+    let gain_msat = compute_gain(&world, B);
+    assert!(gain_msat >= 0, "K25: the forwarder's gain_msat is {gain_msat}");
+}
+
+/// B's backup has the successor on `PARALLEL`. B resumes from earlier memory without a new grant, and uses `BC`.
+fn restore_successor_after_a_memory_snapshot(has_peer_rebooted: bool) -> i64 {
+    let mut scenario = build_scenario(&[[A, B], [B, C], [B, C]]);
+    scenario.topology.channels[1].policies[0].max_htlc_count = 1;
+    let mut world = start_scenario(&scenario, |config| config.snapshot_nodes = vec![B]);
+    let blocking_invoice = send_held_payment(&mut world, &[A, B, C], 30_000);
+    let invoice = create_invoice(&mut world, C, build_request(Settle, 3000));
+    world.run_for(3000);
+    let snapshot_index = world.back_up_disk(B);
+    world.set_interceptor(|_, envelope| envelope.source != B);
+    pay_invoice(&mut world, &[A, B, C], &invoice, Some(EXPIRY));
+    wait_until(&mut world, |world| count_outgoing_htlcs(world, PARALLEL) == 1);
+    world.run_for(50);
+    let backup_index = world.back_up_disk(B);
+    world.partition_hosts(A, B, 1000);
+    world.resume_from_backup(B, snapshot_index, 50);
+    world.set_interceptor(|_, _| true);
+    cancel_invoice(&mut world, C, blocking_invoice.payment_hash);
+    wait_until(&mut world, |world| get_invoice_status(world, C, &invoice) == InvoiceStatus::Accepted);
+    assert_eq!(get_channel(&world, C, PARALLEL).incoming.sequence(), 0);
+    // C's acceptance becomes durable.
+    world.run_for(700);
+    if has_peer_rebooted {
+        world.inject_fault(C, PowerLoss, 0);
+    }
+    world.restore_backup(B, backup_index, 0);
+    world.run_for(10_000);
+    let result = world.drain_and_verify(600_000);
+    assert!(has_peer_rebooted || result.is_ok(), "{result:?}");
+    compute_gain(&world, B)
+}
+
+#[test]
+fn successor_that_a_memory_snapshot_lacks_is_not_paid_twice() {
+    let gain_msat = restore_successor_after_a_memory_snapshot(false);
+    assert!(gain_msat >= 0, "the forwarder's gain_msat is {gain_msat}");
+}
+
+#[test]
+#[should_panic(expected = "K25:")]
+fn successor_that_a_memory_snapshot_lacks_is_not_paid_twice_to_a_rebooted_peer() {
+    let gain_msat = restore_successor_after_a_memory_snapshot(true);
+    assert!(gain_msat >= 0, "K25: the forwarder's gain_msat is {gain_msat}");
 }

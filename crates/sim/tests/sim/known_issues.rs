@@ -210,7 +210,8 @@ fn pay_outgoing_leg_before_the_rebuild(restore_node: fn(&mut World, u32, usize, 
     assert!(!has_paid_amount(&world, B), "K29: only the outgoing leg is paid");
 }
 
-/// A restores a backup with an undelivered add, and drops it. B then restores a copy whose unsynced write has that add.
+/// A restarts, restores a backup from before with an undelivered add, and drops it. B then restores a copy whose
+/// unsynced write has that add.
 #[test]
 #[should_panic(expected = "K32:")]
 fn channel_stays_open_after_its_payee_restores_a_dropped_add() {
@@ -222,6 +223,9 @@ fn channel_stays_open_after_its_payee_restores_a_dropped_add() {
     wait_until(&mut world, |world| world.find_switch(B).is_none());
     let scid = [AB, BC].into_iter().find(|scid| get_header(&world, A, *scid).sequence == 1).unwrap();
     world.back_up_disk(A);
+    world.partition_hosts(A, B, 2000);
+    world.inject_fault(A, Kill, 0);
+    world.run_for(1000);
     restore_disk(&mut world, A, Restore::Backup, 0);
     world.run_for(3000);
     send_held_payment(&mut world, &[A, B], 30_000);

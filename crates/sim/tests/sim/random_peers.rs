@@ -117,6 +117,7 @@ impl Peers {
                     splices: Default::default(),
                     has_agreed_to_close: false,
                     is_stale: false,
+                    may_lack_writes: false,
                     scid,
                     evidence,
                     acknowledged_sequence,

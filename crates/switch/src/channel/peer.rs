@@ -152,8 +152,7 @@ impl Switch {
 
     fn send_reestablish(&mut self, scid: Scid, has_recent_settles: bool) {
         let Self { context, state, .. } = self;
-        let is_stale = state.recovery.is_channel_stale(scid);
-        state.links.get_mut(scid).send_reestablish(context, &state.circuits, is_stale, has_recent_settles);
+        state.links.get_mut(scid).send_reestablish(context, &state.circuits, &state.recovery, has_recent_settles);
     }
 
     fn handle_reestablish(&mut self, message: Reestablish) {

@@ -118,6 +118,7 @@ impl Switch {
                     self.withdraw_keyed_payments();
                 }
                 if has_missed_grant {
+                    self.state.recovery.record_missed_grant();
                     self.withdraw_acceptances();
                 }
                 let follows_loss =

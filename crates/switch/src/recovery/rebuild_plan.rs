@@ -65,9 +65,11 @@ pub(crate) fn plan_rebuild(
     let received_proof = if has_gap { &incoming.proof } else { &current.incoming.proof };
     let reserved = message.splices.reservation.compute_amount(current.splices.withdrawn[side.index()]);
     // A peer that has lost data too can have received the updates, and forwarded their adds, or spent or withdrawn
-    // what they transfer.
+    // what they transfer. So can a peer that may lack writes, or a copy of its disk. It gets them unless this node has
+    // missed a grant, without which only a process that resumed from memory can have replaced an add.
     let can_drop_updates = || {
         !has_peer_lost_data(current, message)
+            && (!message.may_lack_writes || recovery.record().has_missed_grant)
             && outgoing.sequence() >= current.splices.sequences[side.index()]
             && current.is_funded(&outgoing.proof, received_proof)
     };

@@ -77,6 +77,9 @@ pub(crate) struct RecoveryRecord {
     /// What the last record before each start has made final, until the next grant. A copy can hold that record although a
     /// power loss has dropped it from the original.
     pub last_results: Vec<ResultIndex>,
+    /// Another process has had a grant in the lost period of a stale channel. It is stored in an entry of its own.
+    #[borsh(skip)]
+    pub has_missed_grant: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -282,6 +285,10 @@ impl Recovery {
         (record.has_lost_data, record.may_be_new_node) = (true, false);
     }
 
+    pub fn record_missed_grant(&mut self) {
+        self.record_mut().has_missed_grant = true;
+    }
+
     /// Keeps the lost period open until `time`, or until no channel is stale. A new node has no predecessor with another disk.
     pub fn extend_lost_period(&mut self, time: Timestamp) {
         if self.is_stale() && !self.record.may_be_new_node && self.record.lost_period.end < time {
@@ -398,7 +405,7 @@ impl Recovery {
     fn end_lost_period(&mut self, now: Timestamp) {
         if !self.is_stale() {
             let record = self.record_mut();
-            record.lost_period.end = record.lost_period.end.min(now);
+            (record.lost_period.end, record.has_missed_grant) = (record.lost_period.end.min(now), false);
             if take(&mut record.may_be_new_node) {
                 record.lost_period = LostPeriod::default();
             }

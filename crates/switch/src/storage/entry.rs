@@ -135,6 +135,8 @@ pub(crate) enum Entry<'a> {
     /// An encoded `Movement`.
     Movement(Cow<'a, [u8]>) = 66,
     Movements(Box<MovementManifest>) = 67,
+    /// Follows each `Recovery` entry whose record has `has_missed_grant`.
+    MissedGrant = 79,
     Liquidity(LiquidityEntry) = 80,
     /// Of the invoices and of the payments. It follows their manifests.
     TimeOrders([TimeOrder; 2]) = 68,

@@ -295,6 +295,9 @@ impl State {
             .into_iter()
             .for_each(|record| write(Entry::ReceivedSettles(record)));
         write(Entry::Recovery(Borrowed(recovery.record())));
+        if recovery.record().has_missed_grant {
+            write(Entry::MissedGrant);
+        }
         write(Entry::UnwitnessedChannels(Borrowed(recovery.unwitnessed_scids())));
         write(Entry::FirstNewIncarnation(recovery.get_first_new_incarnation()));
         recovery.get_first_grant().into_iter().for_each(|grant| write(Entry::FirstGrant(grant)));
@@ -348,6 +351,9 @@ impl State {
         let (is_record_changed, fingerprints) = self.recovery.take_changes();
         if is_record_changed {
             write(Entry::Recovery(Borrowed(self.recovery.record())));
+            if self.recovery.record().has_missed_grant {
+                write(Entry::MissedGrant);
+            }
             write(Entry::UnwitnessedChannels(Borrowed(self.recovery.unwitnessed_scids())));
             write(Entry::FirstNewIncarnation(self.recovery.get_first_new_incarnation()));
             self.recovery.get_first_grant().into_iter().for_each(|grant| write(Entry::FirstGrant(grant)));
@@ -454,6 +460,7 @@ impl State {
             }
             Entry::Recovery(record) => self.recovery.restore_record(record.into_owned()),
             Entry::FirstNewIncarnation(incarnation) => self.recovery.set_first_new_incarnation(incarnation),
+            Entry::MissedGrant => self.recovery.record_missed_grant(),
             Entry::FirstGrant(grant) => self.recovery.set_first_grant(grant),
             Entry::MaxLostInvoiceTime(time) => self.recovery.raise_max_invoice_time(time),
             Entry::UnwitnessedChannels(scids) => self.recovery.restore_unwitnessed_scids(scids.into_owned()),

@@ -114,6 +114,7 @@ impl Peer<'_> {
                     splices: Default::default(),
                     has_agreed_to_close: false,
                     is_stale: false,
+                    may_lack_writes: false,
                     scid,
                     evidence,
                     acknowledged_sequence: 0,

@@ -11,6 +11,7 @@ use super::{Link, Liveness, RoundTripEstimator, Session};
 use crate::{
     channel::LinkPhase,
     forwarding::{CircuitMap, HtlcKey, HtlcRef, IncomingState},
+    recovery::Recovery,
     runtime::{Context, NodeTime, Output, Task},
 };
 
@@ -116,7 +117,7 @@ impl Link {
         &mut self,
         context: &mut Context,
         circuits: &CircuitMap,
-        is_stale: bool,
+        recovery: &Recovery,
         has_recent_settles: bool,
     ) {
         self.session = match self.session {
@@ -145,7 +146,8 @@ impl Link {
             receiver_incarnation: self.peer_incarnation,
             max_invoice_time: self.peer_invoice_time,
             splices: self.build_splice_status(),
-            is_stale,
+            is_stale: recovery.is_channel_stale(self.scid()),
+            may_lack_writes: !recovery.is_witnessed(self.scid()) || self.may_be_rolled_back,
         }));
         self.send_plain_lock_onions(context, circuits);
         let channel = &self.channel;
