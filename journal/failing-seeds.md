@@ -105,7 +105,7 @@ A fork of the disk needs such a process, which the ledger shows as a missed gran
 
 The `Reestablish` has a second flag, `may_lack_writes`, and the missed grant is stored until no channel is stale. A false flag gains a cheater less than a false `is_stale`.
 The three seeds that still reproduced before this change pass, as does 9408052923.
-Of 100,000 seeds from 9,501,000,000, three fail, and each also does at `915854a9`, before this change. They were only read in part.
+Of 100,000 seeds from 9,502,000,000, none fails. Of as many from 9,501,000,000, three fail, and each also does at `915854a9`, before this change. They were only read in part.
 
 | seed | schedule |
 | --- | --- |
