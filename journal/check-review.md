@@ -109,3 +109,21 @@ The eight numbered promises keep their text, apart from the capacity in the firs
 | A node's wait for the ledger's answer | 4 s | 32 s through a relay of a large network, and up to 16 s for a turn to connect directly |
 | Claims, announcements and policies | Signed | Authenticated by the session |
 | The leader's memory | One state | Two |
+
+## Later changes
+
+A second model tester read these. It ran only K141's test.
+
+| change | verdict |
+| --- | --- |
+| `check_circuits` leaves a dropped add to its stored copy | As strict. The copy is checked, so a second paid successor still fails |
+| K32's test of a dropped add has a further restart | As strict. The old schedule is a regular test |
+| The self-test mutates a forward with one attempt | The check is unchanged. It accepts a failed forward of a retried payment at a hub that has lost data |
+| The `parts` workload | Stricter in final funds and first hops. **Milder** in concurrency: one client for each sender in place of four |
+| K141 jams 465 slots | A narrower trigger. The jam of 445 is now a regular test |
+| K363's test lacks `should_panic` | Stricter |
+| The onion test's 40-bit expiries | It covers the whole field, but not its saturation |
+| The suite caps a settled jam's hold at 17 s beyond its invoice's | **More lenient.** It can only raise the attacker's cost, up to the fees paid |
+| `deferral.rs` | **Looser**, with the product: an answer survives a graph update and an increase of up to 3 hops' cost. No case is near that bound |
+| The delivery benchmark's 16 attempts | Easier, and stated. LDK gets 16 too, and the columns for 8 remain |
+| The splice model's session rule | As strict. It explores more sessions for the same properties, and keeps a mutant |

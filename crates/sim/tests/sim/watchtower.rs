@@ -194,3 +194,41 @@ fn replacement_costs_no_fee_while_the_payout_is_clamped() {
     world.run_for(1000);
     assert_gain(&world, A, 4);
 }
+
+/// B forwards a held payment, and releases a later HTLC of A that its backup lacks. It force-closes from that backup, and A
+/// misses the dispute window. Returns the world after C has been paid.
+fn close_from_stale_forwarder(has_payer_watchtower: bool) -> World {
+    let mut world = start_network(&[[A, B], [B, C]], |config| config.ledger.dispute_window_ticks = 40);
+    send_held_payment(&mut world, &[A, B, C], 7000);
+    world.run_for(1000);
+    world.back_up_disk(B);
+    send_payment(&mut world, &[A, B], Fail, 0);
+    world.run_for(500);
+    let mut responses = Responses::new();
+    copy_responses(&mut world, A, &mut responses);
+    world.inject_fault(A, Kill, 10_000);
+    restore_disk(&mut world, B, Restore::Backup, 0);
+    wait_until(&mut world, |world| is_synced(world, B));
+    world.close_channel(B, AB, true);
+    wait_until(&mut world, |world| !is_open(world, AB));
+    if has_payer_watchtower {
+        submit_response(&mut world, C, &responses[&(A, AB)]);
+    }
+    world.run_for(200_000);
+    assert_gain(&world, C, 1);
+    world
+}
+
+#[test]
+fn stale_closer_is_paid_its_pending_htlc_without_a_watchtower() {
+    let mut world = close_from_stale_forwarder(false);
+    assert_promises(&mut world);
+    assert!(compute_gain(&world, B) > 0);
+}
+
+#[test]
+#[should_panic(expected = "K364:")]
+fn stale_closer_is_paid_its_pending_htlc_after_a_response_with_a_newer_release() {
+    let gain_msat = compute_gain(&close_from_stale_forwarder(true), B);
+    assert!(gain_msat >= 0, "K364: the forwarder's gain_msat is {gain_msat}");
+}

@@ -84,6 +84,15 @@ fn stall_does_not_multiply_what_a_forged_price_forfeits() {
 #[test]
 #[should_panic(expected = "K141:")]
 fn attacker_that_has_prepaid_on_other_routes_leaves_collateral_for_a_customer() {
+    assert_customer_passes_forged_prices(465);
+}
+
+#[test]
+fn customer_passes_forged_prices_beside_a_smaller_jam() {
+    assert_customer_passes_forged_prices(445);
+}
+
+fn assert_customer_passes_forged_prices(slot_count: u32) {
     let mut network = Network::new(4);
     let route = Route { sender_id: 100, receiver_id: 200, ..network.get_customer_route() };
     let [first_route, last_route] =
@@ -92,7 +101,7 @@ fn attacker_that_has_prepaid_on_other_routes_leaves_collateral_for_a_customer() 
     network.settle_payments(Route { receiver_id: 300, ..last_route }, 2000);
     network.settle_payments(last_route, 1500);
     network.settle_payments(Route { receiver_id: 51, ..first_route }, 1500);
-    network.jam_channel(0, 465);
+    network.jam_channel(0, slot_count);
     for code in (50..100).step_by(2) {
         _ = network.add_htlc(route, &Request { headroom: Headroom([24, code, u8::MAX, u8::MAX]), ..build_request() });
         _ = network.settle_payment(route);
