@@ -42,3 +42,19 @@ The p99 needs less CPU for each hop. Measured shares of 324 µs, with 1,100 node
 | The timeout of each `epoll_wait` | about 6 | Every timer would have to leave tokio |
 | The daemon's compaction | 4 | It reads up to 12,000 entries a second, one at a time |
 | The tracer's readings of the CPU time | 3 | |
+
+## The whole mission at `863c5f0b`
+
+One run each on the idle Zen 5. Its host was busier than for [the previous runs](full-size-features.md#one-machine): in two simultaneous pairs of 1,600 nodes, this commit took 387 and 397 µs, and `d50b4303` 394 and 400.
+
+| under attack | 4,250 nodes, seed 324 | 5,000 nodes, seed 321 |
+| --- | ---: | ---: |
+| settled per second; its limit, by cryptography alone | 16,580; 127,491 | 19,519; 131,895 |
+| CPU per hop; that limit, µs | 302; 42 | 278; 40 |
+| the phase of 52 s ended after, s | 52.2 | 55.7 |
+| computing; kernel; disk; idle, % | 60; 20; 6; 14 | 70; 20; 4; 6 |
+| typical payment, ms: sender's queue; computing; disk; waiting for a write; for a node to run; response | 3; 4; 14; 22; 56; 1 | 380; 6; 26; 41; 138; 55 |
+| slowest 1%, the same | 5; 7; 26; 46; 131; 2 | 853; 32; 64; 100; 488; 643 |
+| p99 | 196 ms | 1,992 ms |
+
+With 5,000 nodes over half of the latency is before the sender's first step and after its last, so the load generator and the busiest senders wait most.
