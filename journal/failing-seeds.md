@@ -111,7 +111,7 @@ Of 100,000 seeds from 9,502,000,000, none fails. Of as many from 9,501,000,000, 
 | --- | --- |
 | 9501034586 | A swap pays one leg after a second process has started, probably K29 |
 | 9501087042 | A node that resumes from three memory snapshots, two of them in a ledger outage, pays its own invoice twice around a circle, probably K25 |
-| 9501098350 | A stale payee force-closes, its payer misses the dispute window, and watchtowers respond. The response for the payer has a release that is newer than the stale proof, so by the ledger's rules its pending HTLC does not count, and the payer releases the source. The stale payee had forwarded it. The checker is right: this is [K364](K364.md) |
+| 9501098350 | A stale payee force-closes, its payer misses the dispute window, and watchtowers respond. The response for the payer has a release that is newer than the stale proof, so by the ledger's rules its pending HTLC does not count, and the payer releases the source. The stale payee had forwarded it. The checker is right: this was [K364](K364.md), which is fixed |
 
 Each remaining case needs one more fault than before, and has an expected-failure test. None existed in 0.4.0, which had neither parts nor forwards on parallel channels.
 

@@ -1,6 +1,9 @@
 //! A peer closes with old evidence while the node is away beyond the dispute window.
 
-use sablewire_api::HoldAction::{Fail, Settle, Wait};
+use sablewire_api::{
+    HoldAction::{self, Fail, Settle, Wait},
+    PaymentStatus,
+};
 use sablewire_proto::{
     Msat,
     ledger::{ChannelStatus, Operation},
@@ -196,17 +199,23 @@ fn replacement_costs_no_fee_while_the_payout_is_clamped() {
 }
 
 /// B forwards a held payment, and releases a later HTLC of A that its backup lacks. It force-closes from that backup, and A
-/// misses the dispute window. Returns the world after C has been paid.
-fn close_from_stale_forwarder(has_payer_watchtower: bool) -> World {
+/// misses the dispute window. Asserts the promises, and returns A's result and the gains of A, B and C in msat.
+fn close_from_stale_forwarder(
+    has_payer_watchtower: bool,
+    action: HoldAction,
+    hold_ms: u64,
+    outage_ms: u64,
+) -> (PaymentStatus, [i64; 3]) {
     let mut world = start_network(&[[A, B], [B, C]], |config| config.ledger.dispute_window_ticks = 40);
-    send_held_payment(&mut world, &[A, B, C], 7000);
-    world.run_for(1000);
+    let invoice = create_invoice(&mut world, C, build_request(action, hold_ms));
+    pay_invoice(&mut world, &[A, B, C], &invoice, Some(EXPIRY));
+    world.run_for(1020);
     world.back_up_disk(B);
     send_payment(&mut world, &[A, B], Fail, 0);
     world.run_for(500);
     let mut responses = Responses::new();
     copy_responses(&mut world, A, &mut responses);
-    world.inject_fault(A, Kill, 10_000);
+    world.inject_fault(A, Kill, outage_ms);
     restore_disk(&mut world, B, Restore::Backup, 0);
     wait_until(&mut world, |world| is_synced(world, B));
     world.close_channel(B, AB, true);
@@ -215,20 +224,68 @@ fn close_from_stale_forwarder(has_payer_watchtower: bool) -> World {
         submit_response(&mut world, C, &responses[&(A, AB)]);
     }
     world.run_for(200_000);
-    assert_gain(&world, C, 1);
-    world
+    assert_promises(&mut world);
+    (get_status(&world, A, invoice.payment_hash), [A, B, C].map(|node| compute_gain(&world, node)))
 }
 
 #[test]
 fn stale_closer_is_paid_its_pending_htlc_without_a_watchtower() {
-    let mut world = close_from_stale_forwarder(false);
-    assert_promises(&mut world);
-    assert!(compute_gain(&world, B) > 0);
+    let (status, [_, forwarder_gain_msat, receiver_gain_msat]) =
+        close_from_stale_forwarder(false, Settle, 7000, 10_000);
+    assert_eq!((status, receiver_gain_msat), (PaymentStatus::Settled, AMOUNT.0.cast_signed()));
+    assert!(forwarder_gain_msat > 0, "forwarder_gain_msat is {forwarder_gain_msat}");
 }
 
 #[test]
-#[should_panic(expected = "K364:")]
 fn stale_closer_is_paid_its_pending_htlc_after_a_response_with_a_newer_release() {
-    let gain_msat = compute_gain(&close_from_stale_forwarder(true), B);
-    assert!(gain_msat >= 0, "K364: the forwarder's gain_msat is {gain_msat}");
+    let expected = close_from_stale_forwarder(false, Settle, 7000, 10_000);
+    for hold_ms in [3000, 7000, 20_000] {
+        for outage_ms in [10_000, 100_000] {
+            let actual = close_from_stale_forwarder(true, Settle, hold_ms, outage_ms);
+            assert_eq!(actual, expected, "hold_ms {hold_ms}, outage_ms {outage_ms}");
+        }
+    }
+}
+
+#[test]
+fn voided_htlc_is_not_paid_if_its_hold_fails() {
+    for hold_ms in [3000, 20_000] {
+        let (status, gains_msat) = close_from_stale_forwarder(true, Fail, hold_ms, 10_000);
+        assert_eq!((status, gains_msat[2]), (PaymentStatus::Failed, 0), "hold_ms {hold_ms}");
+        assert_eq!(gains_msat, close_from_stale_forwarder(false, Fail, hold_ms, 10_000).1, "hold_ms {hold_ms}");
+    }
+}
+
+/// B releases one of two HTLCs, registers both, and closes with a proof that is older than its release.
+#[test]
+fn returning_payer_pays_only_the_voided_htlc_that_is_unreleased() {
+    let mut world = start_with_cheater();
+    let released = create_swap_invoice(&mut world, B, Wait);
+    pay_invoice(&mut world, &[A, B], &released, Some(EXPIRY));
+    let preimage = sablewire_proto::Preimage([0x64; 32]);
+    let mut request = build_request(Wait, 0);
+    request.payment_hash = Some(preimage.compute_hash());
+    let pending = create_invoice(&mut world, B, request);
+    pay_invoice(&mut world, &[A, B], &pending, Some(EXPIRY));
+    world.run_for(500);
+    let evidence = sign_evidence(&world, B, AB);
+    assert_eq!(evidence[0].proof.htlcs.len(), 2);
+    send_payment(&mut world, &[A, B], Fail, 0);
+    cancel_invoice(&mut world, B, released.payment_hash);
+    world.run_for(500);
+    let mut responses = Responses::new();
+    copy_responses(&mut world, A, &mut responses);
+    let outage_ms = get_dispute_window_ms(&world) + 20_000;
+    world.inject_fault(A, Kill, outage_ms);
+    sablewire_sim::campaign::cheater::register_preimages(&mut world, B, [SWAP_PREIMAGE, preimage]);
+    submit_force_close(&mut world, B, evidence);
+    wait_until(&mut world, |world| !is_open(world, AB));
+    world.inject_fault(B, Kill, outage_ms);
+    submit_response(&mut world, C, &responses[&(A, AB)]);
+    assert_eq!(wait_for_gain(&mut world), Msat::ZERO);
+    world.run_for(200_000);
+    assert_promises(&mut world);
+    let statuses = [released, pending].map(|invoice| get_status(&world, A, invoice.payment_hash));
+    assert_eq!(statuses, [PaymentStatus::Failed, PaymentStatus::Settled]);
+    assert_gain(&world, A, -1);
 }

@@ -33,9 +33,11 @@ impl Switch {
         let (link, is_stale) = (self.state.links.get(scid), self.state.recovery.is_channel_stale(scid));
         let unmatched = self.state.recovery.get_overpayment(scid).unwrap_or_default();
         let mut plan = plan_payout(link, &self.state.circuits, is_stale, unmatched, answer);
-        // A stale payee may still register an HTLC that the payout lacks.
+        // A stale payee may still register an HTLC that the payout lacks or has voided.
         let unanswered = self.state.circuits.list_outgoing(scid).filter(|(key, outgoing)| {
-            key.id >= plan.next_outgoing_id && outgoing.is_undecided() && outgoing.registry.to_answer().is_none()
+            (key.id >= plan.next_outgoing_id || plan.voided_ids.binary_search(&key.id).is_ok())
+                && outgoing.is_undecided()
+                && outgoing.registry.to_answer().is_none()
         });
         if let Some(deadline) = unanswered.map(|(_, outgoing)| outgoing.htlc.lock.deadline()).max()
             && has_missed_dispute(link, is_stale)

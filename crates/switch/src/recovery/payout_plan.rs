@@ -27,7 +27,9 @@ pub(crate) struct PayoutPlan {
     pub next_outgoing_id: HtlcId,
     pub is_own_proof_paid: bool,
     pub paid_outgoing: Vec<(HtlcId, Opening)>,
-    /// The owed HTLCs that the payout lacks, because it has neither this node's proof nor a current copy of it.
+    /// The unreleased HTLCs of the paid proof that a watchtower's newer release can have voided, in ascending order.
+    pub voided_ids: Vec<HtlcId>,
+    /// The owed HTLCs that the payout lacks or has voided, because it has neither this node's proof nor a current copy of it.
     pub omitted_outgoing: Vec<SettledHtlc>,
     /// The signed settles of HTLCs that a stale peer's payout lacks, which that peer may never have received.
     pub undelivered_settles: Vec<SettledHtlc>,
@@ -62,6 +64,21 @@ pub(crate) fn is_loss_claimed_by_payout(link: &Link, answer: &PayoutAnswer) -> b
 /// Returns whether the ledger has paid out without the evidence of this node, which has all data of the channel.
 pub(crate) fn has_missed_dispute(link: &Link, is_stale: bool) -> bool {
     link.is_closed() && !link.has_submitted() && !link.info().was_rebuilt && !is_stale
+}
+
+/// Returns `PayoutPlan::voided_ids`. A release voids every HTLC of an older proof, and a watchtower submits it without this
+/// node's newest proof, which still has the pending ones.
+fn list_voided_ids(link: &Link, answer: &PayoutAnswer) -> Vec<HtlcId> {
+    let Some(paid_proofs) = &answer.paid_proofs else { return Vec::new() };
+    let (paid_proof, outgoing) = (&paid_proofs[link.info().side.index()], &link.channel().outgoing);
+    let is_voided = |htlc: &&Htlc| {
+        outgoing.release.body.sequence > paid_proof.header.sequence
+            && paid_proof.paid_ids.binary_search(&htlc.id).is_err()
+            && outgoing.proof.find_htlc(htlc.id) == Some(htlc)
+            && !outgoing.release.body.contains(htlc.id)
+            && !answer.peer_state.released_ids.contains(&htlc.id)
+    };
+    paid_proof.htlcs.iter().filter(is_voided).map(|htlc| htlc.id).collect()
 }
 
 /// `unmatched` is the sum of the peer's late settles for HTLCs of which this node has no record.
@@ -160,14 +177,16 @@ pub(crate) fn plan_payout(
             }
         }
     }
+    let voided_ids = if has_missed_dispute { list_voided_ids(link, answer) } else { Vec::new() };
     let omitted_outgoing = own_proof.htlcs.iter().filter(|htlc| {
         // Another payment can have registered the plain lock of an add that never arrived. Only an intact peer's evidence
         // shows that, because an acknowledgement can be lost on its way or in a restart.
         let may_be_delivered = htlc.lock.hash.kind() == LockKind::Attempt || is_peer_stale || answer.is_peer_stale;
-        has_missed_dispute
+        let is_omitted = has_missed_dispute
             && htlc.id >= header.next_htlc_id
             && (may_be_delivered || link.is_add_acknowledged(htlc.id))
-            && !channel.outgoing.release.body.contains(htlc.id)
+            && !channel.outgoing.release.body.contains(htlc.id);
+        is_omitted || voided_ids.binary_search(&htlc.id).is_ok()
     });
 
     // The peer's proof pays at least what this node's copy is owed, whether or not the peer lists those settles.
@@ -223,5 +242,6 @@ pub(crate) fn plan_payout(
         },
         overpayment,
         omitted_outgoing: omitted_outgoing.filter_map(find_owed).collect(),
+        voided_ids,
     }
 }
