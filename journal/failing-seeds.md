@@ -123,3 +123,15 @@ Each remaining case needs one more fault than before, and has an expected-failur
 
 A durable count of a channel's sessions might separate the cases better, since a process that replaces an add first has a session in which it does not send it. It costs a write
 for each channel and connection, and was not built.
+
+## 700,000 seeds from 9,700,000,000
+
+Eleven fail at `863c5f0b`, all with a lost, copied or rolled-back disk. [K364's fix](K364.md) removes 9700131406, 9700175001 and 9700393916. **The other eight are not traced.**
+
+| disk fault | failed check | seeds |
+| --- | --- | --- |
+| A second process | both legs or neither | 9700048850, 9700375752, 9700507195 |
+| A second process | no unjustified close or alert | 9700321135 |
+| A memory snapshot | receiver's report | 9700191717, 9700446044 |
+| A hidden rollback | both legs or neither | 9700388985 |
+| A close from a backup | both legs or neither | 9700561131 |
